@@ -91,12 +91,24 @@ func (s *search) appendHead(b []byte, result *planner.Result) []byte {
 	case s.Page.Count:
 		b = append(strconv.AppendInt(append(b, `"numberMatched":`...), result.Count, 10), ',')
 	}
-	b = strconv.AppendInt(append(s.appendExpanded(b), `"numberReturned":`...), int64(len(result.Hits)), 10)
+	b = strconv.AppendInt(append(s.appendWeights(s.appendExpanded(b), result.Weights), `"numberReturned":`...), int64(len(result.Hits)), 10)
 	b = result.Coverage.AppendJSON(append(b, `,"coverage":`...))
 	if s.Since != nil {
 		b = s.appendChanges(b, result)
 	}
 	return append(b, `,"features":[`...)
+}
+
+// appendWeights gives those by which a page is ranked, if it has any, with all their digits.
+func (s *search) appendWeights(b []byte, w query.Weights) []byte {
+	if len(w.IDF) == 0 {
+		return b
+	}
+	b = append(b, `"weights":{"words":{`...)
+	for i, word := range s.Query.ScoredWords() {
+		b = append(strconv.AppendFloat(append(appendString(b, word), ':'), float64(w.IDF[i]), 'g', -1, 64), ',')
+	}
+	return append(strconv.AppendFloat(append(b[:len(b)-1], `},"mean_length":`...), float64(w.MeanWords), 'g', -1, 64), "},"...)
 }
 
 // appendHits splices stored bodies into a page until b holds delivery.MaxGathered, and returns the hits that are left.

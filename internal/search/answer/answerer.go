@@ -198,7 +198,7 @@ func (a *Answerer) Serve() (more bool) {
 	if j == nil {
 		return a.lendAHand()
 	}
-	if j.Work.Op != ask.OpProve && a.cfg.Store != nil && len(a.cfg.Store.Shelved().Shelves) > 0 {
+	if !j.Work.Op.ForKeeper() && a.cfg.Store != nil && len(a.cfg.Store.Shelved().Shelves) > 0 {
 		return a.serveApart(j, start)
 	}
 	again := a.serve(j, start, nil)
@@ -280,7 +280,7 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 	switch {
 	case a.queue.Stops(now, j):
 		return nil, store.ErrStopped
-	case j.Work.Op == ask.OpProve:
+	case j.Work.Op.ForKeeper():
 		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
 		s.payload, err = manifest.ProveWithin(s.payload[:0], j.Work.Payload, a.cfg.Layers, a.roomForProofs(), func() bool { return a.stops(j, now) })
 		if err == nil && j.Yields() {

@@ -6,24 +6,25 @@ import (
 	"tidewater/internal/summary/view"
 )
 
-// findBystanders sets plan.bystanders, once the targets are known: the other members that may hold records, among the
-// archives that the search covers. It goes by the state of the view now, which may be later than the one that run saw.
-func (el *eliminator) findBystanders(state *view.State) {
+// weighed returns the members whose records count towards the weights of words, in order of id: the searched ones that
+// may have any, be they targets or bystanders. It goes by the state of the view now, which may be later than the one that run saw.
+func (el *eliminator) weighed(state *view.State, ids []wire.NodeID) []target {
 	el.state, el.pledges = state, nil
-	p := el.plan
-	for _, archive := range el.Archives.Of(el.roster.Archives()) {
-		member, _ := el.roster.ByArchive(archive)
-		if _, eligible := findTarget(p.targets, member.ID); eligible || int(member.ID) >= len(state.Entries) {
+	members := make([]target, 0, len(ids))
+	for _, id := range ids {
+		if el.searched != nil && !el.searched[id] || int(id) >= len(state.Entries) {
 			continue
 		}
-		e := &state.Entries[member.ID]
-		t := target{id: member.ID, archive: member.Archive, manifest: e.Manifest, records: e.Records, silent: !e.Fresh(el.start), watch: el.watches[member.ID]}
+		e := &state.Entries[id]
+		t := target{id: id, manifest: e.Manifest, records: e.Records, silent: !e.Fresh(el.start), watch: el.watches[id]}
 		if t.id != el.self && t.records == 0 && t.coveredBy(e) && el.isEmpty(e.Manifest) && (!t.silent || el.vouchedFor(t.id)) {
 			continue
 		}
-		t.copies = el.copiesOf(member, e)
-		p.bystanders = append(p.bystanders, t)
+		member, _ := el.roster.ByID(id)
+		t.archive, t.copies = member.Archive, el.copiesOf(member, e)
+		members = append(members, t)
 	}
+	return members
 }
 
 // isEmpty goes by what a manifest proves, since its count of records is only an estimate.

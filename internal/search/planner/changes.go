@@ -120,11 +120,34 @@ type Changes struct {
 // Deleted names a record that is gone, or no longer matches.
 type Deleted struct{ Archive, ID string }
 
-// judgeChanges rules a member out if its own beat proves that it has had no write since its place. The search's conditions
-// prove nothing, since a delete narrows a manifest. Nor does the word of witnesses, who need not hear of a delete.
+// passage is a place that a reader may move to without asking its archive.
+type passage struct {
+	id wire.NodeID
+	to changes.Point
+}
+
+// judgeChanges rules a member out if its own beat proves that it has had no write since its place. Otherwise the search's
+// conditions count only against a manifest that reaches back to that place, since a delete may have narrowed any other.
 func (el *eliminator) judgeChanges(e *view.Entry, t *target) {
-	if place := el.Since.Cursor.Of(t.id); !el.Since.Now && !t.silent && t.id != el.self && t.coveredBy(e) && place.Open == nil && el.pruner.EndsAt(e.Manifest, place.Point) {
+	place, m := el.Since.Cursor.Of(t.id), e.Manifest
+	switch {
+	case el.Since.Now || t.id == el.self || place.Open != nil || m == nil:
+	case !t.silent && t.coveredBy(e) && el.pruner.EndsAt(m, place.Point):
 		t.judgement.Cause = manifest.Unchanged
+	case m.ReachesBackTo(place.Point) && (!el.plan.refused || t.silent):
+		// Witnesses need not hear of a delete, so their word moves no place.
+		if el.judge(e, t); !t.silent && m.Addendum == 0 && m.Seq > place.Seq {
+			el.plan.passable = append(el.plan.passable, passage{t.id, changes.Point{Seq: m.Seq, Maker: m.Maker, Lapsed: place.Lapsed}})
+		}
+	}
+}
+
+// pass moves the places of the members that a finished plan has ruled out.
+func (c *Changes) pass(p *plan) {
+	for _, next := range p.passable {
+		if _, eligible := findTarget(p.targets, next.id); !eligible && c.Forgotten == nil {
+			c.Cursor.Places[next.id].Point = next.to
+		}
 	}
 }
 

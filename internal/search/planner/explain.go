@@ -111,8 +111,6 @@ func explain(c *coverage.Report, j *job, p *plan, probes int) {
 
 func (t *target) whyEligible() string {
 	switch {
-	case t.weighs:
-		return "eligible though it has no match, since the order by relevance depends on its words"
 	case t.silent && !t.vouched:
 		return "eligible, since it has not vouched for a manifest lately and no pledge rules it out"
 	case t.watched:
@@ -125,8 +123,6 @@ func (t *target) describe(order query.Order) string {
 	worse := [...]string{query.Newest: "is older than", query.Oldest: "is newer than", query.Nearest: "is further away than", query.Greatest: "comes after", query.Least: "comes after"}[order]
 	proof := "outranked: its manifest proves that any match of its own " + worse + " every record on this page"
 	switch {
-	case t.weighs:
-		return "its statistics are missing: " + string(t.reason)
 	case t.answered:
 		return "it was asked, and answered"
 	case t.outranked && t.asked:

@@ -185,7 +185,7 @@ func (w *world) answer(l parcel) {
 	must(w.t, err)
 	reply := ask.Reply{ID: req.ID, Status: ask.OK, Roster: w.members.Roster.Version()}
 	switch req.Op {
-	case ask.OpProve:
+	case ask.OpProve, ask.OpTally:
 		w.probes++
 		reply.Payload, err = manifest.ProveWithin(nil, req.Payload, keeper{w, l.to.Member()}, cmp.Or(w.proofRoom, 1<<20), nil)
 		must(w.t, err)

@@ -3,7 +3,6 @@ package planner
 import (
 	"testing"
 
-	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/ask"
 )
 
@@ -27,11 +26,4 @@ func TestFalseStatisticsCannotHalveAWeight(t *testing.T) {
 	r, _ := w.search(req)
 	was, is := honest.Weights.IDF[0]/honest.Weights.IDF[1], r.Weights.IDF[0]/r.Weights.IDF[1]
 	expectFailure(t, is > was/2, "the first word weighs %v of the second, and did %v", is, was)
-}
-
-func TestADownArchiveWithNoMatchDoesNotSpoilAPageByRelevance(t *testing.T) {
-	w, req := uneven(t, 3, 1)
-	w.owners[3].paused = true
-	r, _ := w.search(req)
-	expectFailure(t, r.Coverage.Status == coverage.Complete, "%+v", r.Coverage.Missing)
 }

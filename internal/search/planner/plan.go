@@ -13,16 +13,16 @@ import (
 
 // plan says, for one search, which members are eligible and why the others are not. The eliminator fills it in. After
 // that targets are only removed, by dropRuledOut, and the stages record each one's fate.
-// Last, the weigher adds the bystanders that are missing.
 type plan struct {
 	// targets are the eligible members, in order of id.
 	targets []target
-	// bystanders are the other members whose records count towards the weights of words, in order of id. They are listed
-	// only for the weigher.
+	// bystanders are the other members that the weigher asks for their statistics, in order of id.
 	bystanders []target
 	// strangers are searched archives that a write token names and the roster does not.
 	strangers []string
 	ruledOut  verdicts
+	// passable has, in a request for changes, the places that members' manifests move to if they rule the members out.
+	passable []passage
 
 	// confirmed counts the members whose beats show no roster newer than ours.
 	confirmed int
@@ -87,7 +87,6 @@ type target struct {
 	watched   bool // Request.After has a token for it
 	silent    bool // it has no live beat
 	vouched   bool // it is silent, but its witnesses vouch for its manifest
-	weighs    bool // it holds no match, and is eligible only since the weights of words lack its statistics
 	confirms  bool // it is counted in plan.confirmed
 
 	trip  time.Duration // its round trip; zero until that is looked up

@@ -5,7 +5,7 @@
 //	eliminator  rules members out by the manifests that this node holds, and writes a plan
 //	handover    has the mirror of a node on a poor line do the rest, and is then the last stage
 //	screener    buys the keepers' proofs that are worth having before anybody is asked
-//	weigher     fixes the weights of the words, for a search by relevance
+//	weigher     runs the screener in a search by relevance, and fixes the weights of the words meanwhile
 //	asker       asks the members that are left, in waves, until no other reply could change the page
 //	counter     replaces the asker in an aggregation, and adds up the members' counts
 //
@@ -14,11 +14,12 @@
 // The comments use these terms:
 //
 //	target     a member that is eligible: nothing has proved that it holds no match
-//	bystander  a searched member that has records and is no target; a search by relevance needs its word statistics
+//	bystander  a searched member that has records and is no target; its words count towards the weights too
 //	leader     the machine of a member that takes its writes and sends its beats
 //	silent     said of a member with no beat younger than the lease, or whose reply is overdue
 //	ask        a request for a member's matches
 //	probe      a request to a keeper, which holds other members' filters, for proofs
+//	tally      a request to a keeper for how many records have some words, which nothing proves
 //	claim      the part of a probe that is about one key of one target
 //	ready      said of a target about which no proof is on its way, or put off until there is a floor
 //	hit        a match's id and rank; its body is the record, which a reply may leave out

@@ -205,14 +205,6 @@ func (q *queue) take(floor int64, n int, passes func(p prospect, ahead int) bool
 
 func anyProspect(prospect, int) bool { return true }
 
-// forfeit removes some of the allowed targets, which are then missing. No others are allowed in their place.
-func (q *queue) forfeit(targets map[*target]bool) {
-	before := len(q.waiting)
-	q.waiting = slices.DeleteFunc(q.waiting, func(p prospect) bool { return targets[p.target] })
-	q.most -= before - len(q.waiting)
-	q.findBest()
-}
-
 // assignFates gives each target that was never asked its fate, under the floor of the final page.
 func (q *queue) assignFates(floor int64) {
 	why := coverage.TimedOut

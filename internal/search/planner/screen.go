@@ -23,9 +23,9 @@ func (j *job) screeningEnds() time.Duration { return j.start.Mono + j.Deadline*2
 
 func newScreener(j *job, p *plan) screener {
 	s := screener{job: j, ends: j.screeningEnds()}
-	s.thorough = j.Aggregate || j.Page.Order == query.Relevance || len(p.targets) > j.mostAsks()
+	s.thorough = j.Aggregate || j.Since != nil || j.Page.Order == query.Relevance || len(p.targets) > j.mostAsks()
 	// With no word and no end date, the manifests' own bounds leave few to ask.
-	if !p.refused && j.Since == nil && (j.Page.Count || j.shape.Worded || j.prober.periods != 0) {
+	if !p.refused && (j.Page.Count || j.shape.Worded || j.prober.periods != 0) {
 		s.targets = p.targets
 	}
 	return s

@@ -61,6 +61,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
+	req.Page.Count = req.Page.Count || req.Since != nil // as in a count, only a proof that rules out is of use
 	today := record.Time(now.Wall)
 	if p.cfg.Today != nil {
 		today = max(today, p.cfg.Today())
@@ -107,13 +108,29 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		s.calls.timekeeper = timekeeper{} // a refusal must cost no message, and wait for none
 	}
 	s.screener = newScreener(&s.job, &s.plan)
-	if s.stage = &s.screener; req.Since != nil { // a deputy is sent no cursor
-		return s
+	if req.Since == nil { // a deputy is sent no cursor
+		s.handover = s.handOver(now.Mono)
 	}
-	if s.handover = s.handOver(now.Mono); s.handover != nil {
+	if s.handover != nil {
 		s.stage = s.handover
+	} else {
+		s.stage = s.screening(now.Mono)
 	}
 	return s
+}
+
+// screening returns the screener, or the weigher that runs it.
+func (s *Search) screening(now time.Duration) stage {
+	j := &s.job
+	if j.Page.Order != query.Relevance || len(j.Page.Weights.IDF) > 0 || len(j.Query.ScoredWords()) == 0 ||
+		s.plan.refused || len(s.plan.targets) == 0 || j.mostAsks() == 0 || now >= j.deadline {
+		return &s.screener
+	}
+	var members []target
+	s.planner.cfg.View.Read(func(state *view.State) { members = s.eliminator.weighed(state, j.prober.groups.ids) })
+	s.weigher = newWeigher(now, &s.screener, &s.plan, members)
+	s.calls.stage, s.calls.tallier = s.weigher, &s.weigher.tallier
+	return s.weigher
 }
 
 // Step hands new replies to the current stage, and does the work that is due. It returns how long the caller may wait,
@@ -153,29 +170,20 @@ func (s *Search) nextStage(now time.Duration) stage {
 	s.calls.forget()
 	if _, failed := s.stage.(*handover); failed {
 		s.planner.deputyRests.Store(int64(now + deputyRest))
-		return &s.screener
-	}
-	if s.queue == nil {
-		weighs := s.job.Page.Order == query.Relevance && len(s.job.Page.Weights.IDF) == 0
-		if weighs { // the targets that are ruled out become bystanders
-			s.job.prober.stop()
-			s.plan.dropRuledOut()
-		}
-		s.queue = newQueue(&s.job, &s.plan, s.scratch.prospects, manifestBound)
-		s.scratch.prospects = s.queue.waiting
-		s.queue.admit(now)
-		if weighs {
-			s.weigher = newWeigher(now, &s.job, s.queue.allowed(), s.bystanders)
-			s.calls.stage = s.weigher
-			return s.weigher
-		}
+		return s.screening(now)
 	}
 	if s.collector != nil {
 		return nil
 	}
 	if s.weigher != nil {
-		s.weigher.conclude(s.queue)
+		s.weigher.conclude()
 	}
+	if s.job.Since != nil {
+		s.job.prober.stop()
+	}
+	s.queue = newQueue(&s.job, &s.plan, s.scratch.prospects, manifestBound)
+	s.scratch.prospects = s.queue.waiting
+	s.queue.admit(now)
 	switch {
 	case s.job.Since != nil:
 		s.collector = newFollower(now, &s.job, s.queue)
@@ -186,11 +194,6 @@ func (s *Search) nextStage(now time.Duration) stage {
 	}
 	s.calls.stage = s.collector
 	return s.collector
-}
-
-func (s *Search) bystanders() []target {
-	s.planner.cfg.View.Read(s.eliminator.findBystanders)
-	return s.plan.bystanders
 }
 
 // overdue reports whether it is too late to return records. An owner holds back
@@ -217,12 +220,15 @@ func (s *Search) Finish(now clock.Instant) Result {
 		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
 	}
 	if s.weigher != nil {
-		o.probes += s.weigher.report(&s.plan, &o)
+		o.probes += s.weigher.requests()
 	}
 	o.probes += s.plan.dropRuledOut() // coverage counts only the asks to the eligible
 	o.overloaded = o.overloaded || s.plan.refused
 	if !s.calls.timekeeper.proved() && !s.plan.refused {
 		s.eliminator.retract()
+	}
+	if o.changes != nil {
+		o.changes.pass(&s.plan)
 	}
 	var result Result
 	if s.handover != nil && s.handover.result != nil {

@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -10,136 +12,204 @@ import (
 	"tidewater/internal/transport/ask"
 )
 
-// sizeSlack is how many times the records in its manifest a member may report before it has written anything more.
-const sizeSlack = 2
+const (
+	// sizeSlack is how many times the records in its manifest a member may report before it has written anything more.
+	sizeSlack = 2
+	// fewWeighed is the most archives whose own statistics are worth their requests. The weights are then exact.
+	fewWeighed = 32
+)
 
-// weigher is the stage that fixes the weights of the words, for the first page of a search by relevance. The cursor
-// carries them to later pages, so that scores from different nodes and pages are comparable.
+// weigher fixes the weights of the words, for the first page of a search by relevance. The cursor carries them to later
+// pages, so that scores from different nodes and pages are comparable. It runs the screener meanwhile.
 //
-// The weights are those of one index over the archives that are searched and are not missing. So they need the statistics
-// of every target that may be asked, and of every bystander: a searched member that has records, and is not eligible. A
-// member that does not give them is missing.
+// The weights are about those of one index over the searched archives, eligible or not. Keepers count the words of most
+// (tally.go), and the others are asked for their statistics. Weights only order a page, so an archive that is counted in
+// neither way is left out of them, and is not missing for that.
 type weigher struct {
 	fanout
-	words      int
-	members    []weighed
-	overloaded bool // admission does not allow the bystanders to be asked
+	screener *screener
+	screened bool
+	plan     *plan
+	tallier  tallier
+	members  []weighed // that are asked
+	sum      wordCounts
+	sent     int // requests for statistics
 }
 
-// weighed is a member whose records count towards the weights.
+// weighed is a member that is asked for its statistics.
 type weighed struct {
-	*target
+	target // a copy, since this request is no ask
 	asking
-	bystander bool
-	faulty    bool       // it gave statistics that no sound member would
-	stats     *ask.Stats // nil unless it has given others
+	faulty  bool // it gave statistics that no sound member would, and so has no part in the weights
+	tallied bool // keepers have been turned to, since it failed or is late
 }
 
-// newWeigher prepares the requests for statistics. bystanders is called only if there is anything to weigh.
-func newWeigher(now time.Duration, j *job, allowed []prospect, bystanders func() []target) *weigher {
-	w := &weigher{fanout: newFanout(now, j), words: len(j.Query.ScoredWords())}
-	if len(allowed) == 0 || w.words == 0 || now >= j.deadline {
-		return w
-	}
-	for _, p := range allowed {
-		w.members = append(w.members, weighed{target: p.target})
-	}
-	others := bystanders()
-	w.overloaded = len(allowed)+len(others) > j.affords()
-	for i := range others {
-		if w.members = append(w.members, weighed{target: &others[i], bystander: true}); w.overloaded {
-			others[i].reason = coverage.OverBudget
+// wordCounts adds up what is known of the archives. Each word has a sum of its own, since each has other keepers.
+type wordCounts struct {
+	holders, among  []float64 // by word: the records that have it, of those that were counted
+	words, measured float64   // the length of so many records
+}
+
+func (c *wordCounts) add(word int, holders, records int64) {
+	c.holders[word], c.among[word] = c.holders[word]+float64(min(holders, records)), c.among[word]+float64(records)
+}
+
+func (c *wordCounts) addLength(words float64, records int64) {
+	c.words, c.measured = c.words+words, c.measured+float64(records)
+}
+
+// newWeigher prepares the requests about some members, and sets the plan's bystanders.
+func newWeigher(now time.Duration, s *screener, p *plan, members []target) *weigher {
+	scored := s.Query.ScoredWords()
+	w := &weigher{fanout: newFanout(now, s.job), screener: s, plan: p, tallier: newTallier(s.job, scored)}
+	w.sum = wordCounts{holders: make([]float64, len(scored)), among: make([]float64, len(scored))}
+	tallied, asked := w.divide(members)
+	for i := range asked {
+		if _, eligible := findTarget(p.targets, asked[i].id); !eligible {
+			p.bystanders = append(p.bystanders, asked[i])
 		}
+		w.members = append(w.members, weighed{target: asked[i]})
 	}
 	for i := range w.members {
-		if m := &w.members[i]; !m.bystander || !w.overloaded {
-			w.reach(m.target)
-			w.post(m.target, &m.asking, i)
-		}
+		w.reach(&w.members[i].target)
+		w.post(&w.members[i].target, &w.members[i].asking, i)
 	}
+	w.tallier.count(tallied)
 	return w
 }
 
-// ends returns when to stop waiting, so that the members that have replied can still be searched.
+// divide chooses whose words keepers are to count, and who is asked. If admission limits those, it asks the largest.
+func (w *weigher) divide(members []target) (tallied []*target, asked []target) {
+	var all, measured float64
+	for i := range members {
+		if m := members[i].manifest; m != nil {
+			all, measured = all+float64(m.Records), measured+float64(m.Records)*min(m.MeanWords(), 1)
+		}
+	}
+	for i := range members {
+		switch t, m := &members[i], members[i].manifest; {
+		case m == nil || !m.Tallies():
+			asked = append(asked, *t)
+		case t.id != w.self && t.silent:
+			tallied = append(tallied, t)
+		case len(members) <= fewWeighed, w.seesMore(t), m.MeanWords() == 0 && measured < all/2:
+			asked = append(asked, *t)
+		default:
+			tallied = append(tallied, t)
+		}
+	}
+	if most := max(w.affords(), 1); len(asked) > most {
+		slices.SortStableFunc(asked, func(a, b target) int { return cmp.Compare(b.records, a.records) })
+		for _, t := range asked[most:] {
+			if t.manifest != nil && t.manifest.Tallies() {
+				tallied = append(tallied, &t)
+			}
+		}
+		asked = asked[:most]
+		slices.SortFunc(asked, func(a, b target) int { return cmp.Compare(a.id, b.id) })
+	}
+	return tallied, asked
+}
+
+// seesMore reports whether the reader may see records of a member that its manifest does not count.
+func (w *weigher) seesMore(t *target) bool {
+	return w.HasToken && (t.id == w.self || t.manifest.ForMembers() != nil)
+}
+
+// ends returns when to stop waiting, so that the targets can still be searched. One whose matches are needed anyway is
+// worth a longer wait than a bystander or a keeper.
 func (w *weigher) ends(now time.Duration) time.Duration {
 	s := &w.times
 	w.hasten(now, s)
-	return max(min(s.Began+(s.Ends-s.Began)*2/3, s.Ends-s.Round()), s.Midway())
+	latest := max(min(s.Began+(s.Ends-s.Began)*2/3, s.Ends-s.Round()), s.Midway())
+	for i := range w.members {
+		if at, eligible := findTarget(w.plan.targets, w.members[i].id); w.members[i].pending && eligible && !w.plan.targets[at].ruledOut() {
+			return latest
+		}
+	}
+	return min(latest, max(w.screeningEnds(), s.Began+max(s.Round(), w.tallier.slowest+hedgeAfter)))
 }
 
 func (w *weigher) step(now time.Duration) (next time.Duration, done bool) {
-	if next = w.ends(now); !w.beginStep(now, next) {
-		return now, true
+	if next = never; !w.screened {
+		if next, w.screened = w.screener.step(now); w.screened {
+			next = never
+		}
 	}
-	if !w.flush(now, w) {
+	if w.screened && !slices.ContainsFunc(w.plan.targets, func(t target) bool { return !t.ruledOut() }) {
+		return now, true // there is nothing to rank
+	}
+	ends := w.ends(now)
+	lateAt := w.times.Began + (ends-w.times.Began)*2/3
+	if w.fallBack(now >= lateAt); now >= lateAt {
+		lateAt = never
+	}
+	hedgeAt, tallied := w.tallier.step(now)
+	if w.work = 0; now < ends && !w.flush(now, w) {
 		return now, false
 	}
-	return next, w.open == 0
+	if now >= ends || tallied && w.open == 0 {
+		return next, w.screened
+	}
+	return min(next, ends, lateAt, hedgeAt), false
 }
 
-func (w *weigher) compose(member int) (int, ask.Request) { return member, ask.Request{Op: ask.OpStats} }
+// fallBack has keepers count the words of the members that have failed, and if it is late of all that have not answered.
+func (w *weigher) fallBack(late bool) {
+	var members []*target
+	for i := range w.members {
+		if m := &w.members[i]; !m.answered && !m.faulty && !m.tallied && (late || !m.pending) && m.manifest != nil && m.manifest.Tallies() {
+			members, m.tallied = append(members, &m.target), true
+		}
+	}
+	if len(members) > 0 {
+		w.tallier.count(members)
+	}
+}
+
+func (w *weigher) compose(member int) (int, ask.Request) {
+	w.sent++
+	return member, ask.Request{Op: ask.OpStats}
+}
 
 func (w *weigher) wants(int) bool { return true }
 
+// onReply holds no report back for being unlike the others. An archive with most of the records does decide the weights of
+// one index, and nothing tells it from a member that only claims them.
 func (w *weigher) onReply(member int, reply *ask.Reply) error {
 	m := &w.members[member]
 	defer w.Memory.Give(len(reply.Payload))
-	stats, err := ask.ParseStats(reply.Payload, w.words)
+	stats, err := ask.ParseStats(reply.Payload, len(w.sum.holders))
 	sameWrites := m.manifest != nil && stats.Incarnation == m.manifest.Version.Incarnation() && stats.Seq != 0 && stats.Seq <= m.manifest.Seq
-	seesMore := w.HasToken && sameWrites && (m.id == w.self || m.manifest.ForMembers() != nil) // than the head counts
-	if err == nil && sameWrites && !seesMore && stats.Records > sizeSlack*m.records {
+	if err == nil && sameWrites && !w.seesMore(&m.target) && stats.Records > sizeSlack*m.records {
 		err = errors.New("its statistics have more records than its manifest of the same writes")
 	}
 	if err != nil {
 		m.faulty = !errors.Is(err, wire.ErrUnsupported)
 		return err
 	}
-	m.stats = &stats
+	for word, holders := range stats.Holding {
+		w.sum.add(word, holders, stats.Records)
+	}
+	w.sum.addLength(float64(stats.Words), stats.Records)
+	m.answered = true
 	w.settle(&m.asking)
 	return nil
 }
 
-func (w *weigher) onFailure(member int, why coverage.Reason) {
-	m := &w.members[member]
-	if w.settle(&m.asking); !m.faulty {
-		m.reason = why
+func (w *weigher) onFailure(member int, _ coverage.Reason) { w.settle(&w.members[member].asking) }
+
+// conclude sets the weights of the page. Where a word was not counted, it is taken to be as common as where it was.
+func (w *weigher) conclude() {
+	whole := func(n float64) int64 { return int64(min(math.Round(n), 1<<62)) }
+	c := &w.sum
+	w.tallier.addTo(c)
+	records, holders := max(slices.Max(c.among), c.measured), make([]int64, len(c.holders))
+	for word, n := range c.holders {
+		holders[word] = whole(n * (records / max(c.among[word], 1)))
 	}
+	w.Page.Weights = w.Query.Weigh(whole(records), whole(c.words*(records/max(c.measured, 1))), holders)
 }
 
-// lacks reports whether the weights need statistics that the member has not given. A faulty member only forfeits its
-// part in them.
-func (m *weighed) lacks() bool { return m.stats == nil && !m.faulty }
-
-// conclude sets the weights of the page, and takes the targets that have no part in them out of the queue.
-func (w *weigher) conclude(q *queue) {
-	// No report is held back for being unlike the others. An archive with most of the records does decide the weights of
-	// one index, and nothing tells it from a member that only claims them.
-	sum, lacking := ask.Stats{Holding: make([]int64, w.words)}, map[*target]bool{}
-	for i := range w.members {
-		if m := &w.members[i]; m.lacks() {
-			lacking[m.target] = true
-		} else if m.stats != nil {
-			sum.Add(m.stats)
-		}
-	}
-	if w.words > 0 {
-		w.Page.Weights = w.Query.Weigh(sum.Records, sum.Words, sum.Holding)
-	}
-	q.forfeit(lacking)
-}
-
-// report adds to a plan, as missing, the bystanders for want of whose statistics the page may be in another order, and
-// returns how many bystanders were asked.
-func (w *weigher) report(p *plan, o *outcome) (asked int) {
-	var missing []target
-	for i := range w.members {
-		m := &w.members[i]
-		if asked += one(m.bystander && m.asked); m.bystander && m.lacks() && (len(o.hits) > 1 || o.more) {
-			p.ruledOut.revoke(m.id)
-			missing = append(missing, target{id: m.id, archive: m.archive, weighs: true, fate: fate{reason: m.reason}})
-		}
-	}
-	p.targets, o.overloaded = append(p.targets, missing...), o.overloaded || w.overloaded && len(missing) > 0
-	slices.SortFunc(p.targets, func(a, b target) int { return int(a.id) - int(b.id) })
-	return asked
-}
+// requests returns how many were sent, to members and to keepers.
+func (w *weigher) requests() int { return w.sent + w.tallier.sent }

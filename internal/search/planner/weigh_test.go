@@ -11,6 +11,8 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/ask"
 )
@@ -30,30 +32,41 @@ func uneven(t *testing.T, eligible, bystanders int) (*world, Request) {
 	return w, req
 }
 
-// oneIndex returns the weights of one index over the archives that are not missing.
-func (w *world) oneIndex(req Request, r Result) query.Weights {
+// oneIndex returns the weights of one index over all archives but some.
+func (w *world) oneIndex(req Request, except ...string) query.Weights {
 	all := new(owner)
 	for _, o := range w.owners {
-		if !slices.ContainsFunc(r.Coverage.Missing, func(m coverage.Missing) bool { return m.Archive == o.archive }) {
+		if !slices.Contains(except, o.archive) {
 			all.records = append(all.records, o.records...)
 		}
 	}
-	stats, err := ask.ParseStats(all.stats(req.Query), 2)
+	stats, err := ask.ParseStats(all.stats(req.Query), len(req.Query.ScoredWords()))
 	must(w.t, err)
-	return query.Weights{
-		MeanWords: float32(float64(stats.Words) / float64(stats.Records)),
-		IDF:       []float32{query.IDF(stats.Records, stats.Holding[0]), query.IDF(stats.Records, stats.Holding[1])},
+	return query.WeightsOf(stats.Records, stats.Words, stats.Holding)
+}
+
+// rounding is the most by which a weight differs for the rounding of counts.
+const rounding = 0.15
+
+func wantWeights(t *testing.T, name string, got, want query.Weights, within float32) {
+	t.Helper()
+	near := func(a, b float32) bool { return max(a-b, b-a) <= within }
+	if !near(got.MeanWords, want.MeanWords) || !slices.EqualFunc(got.IDF, want.IDF, near) {
+		t.Errorf("%s: %+v, want %+v", name, got, want)
 	}
 }
 
-func TestTheWeightsAreThoseOfOneIndexOverTheArchivesThatAreNotMissing(t *testing.T) {
-	refuses := func(o *owner) {
-		o.alter = func(op ask.Op, r *ask.Reply) {
-			if op == ask.OpStats {
+func isBusyFor(op ask.Op) func(*owner) {
+	return func(o *owner) {
+		o.alter = func(asked ask.Op, r *ask.Reply) {
+			if asked == op {
 				r.Status = ask.Busy
 			}
 		}
 	}
+}
+
+func TestTheWeightsAreThoseOfOneIndexAndOnlyAnEligibleArchiveIsMissing(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault   func(*owner)
 		missing coverage.Reason
@@ -64,7 +77,7 @@ func TestTheWeightsAreThoseOfOneIndexOverTheArchivesThatAreNotMissing(t *testing
 		}},
 		"a long pause": {func(o *owner) { o.paused = true }, coverage.TimedOut},
 		"down":         {func(o *owner) { o.paused, o.link.State = true, wire.Down }, coverage.Unreachable},
-		"busy":         {refuses, coverage.Busy},
+		"busy":         {fault: isBusyFor(ask.OpStats)},
 	} {
 		for _, size := range [][2]int{{3, 0}, {2, 2}, {40, 96}} {
 			for _, member := range []int{1, size[0] + size[1] - 1} {
@@ -73,13 +86,15 @@ func TestTheWeightsAreThoseOfOneIndexOverTheArchivesThatAreNotMissing(t *testing
 					c.fault(w.owners[member])
 					req.MaxFanout = fanout
 					r, _ := w.search(req)
-					if c.missing == "" {
+					if c.missing == "" || member >= size[0] {
 						wantMissing(t, r, coverage.Complete)
 					} else {
 						wantMissing(t, r, coverage.Partial, w.owners[member].archive+" "+string(c.missing))
 					}
-					if want := w.oneIndex(req, r); r.Weights.MeanWords != want.MeanWords || !slices.Equal(r.Weights.IDF, want.IDF) || r.Coverage.Eligible+r.Coverage.RuledOut.Time+r.Coverage.RuledOut.Area != len(w.owners) {
-						t.Errorf("%s at member %d of %v, fan-out %d: %+v, want %+v; %+v", name, member, size, fanout, r.Weights, want, r.Coverage)
+					exact := name == "no fault" && len(w.owners) <= fewWeighed
+					wantWeights(t, fmt.Sprintf("%s at member %d of %v", name, member, size), r.Weights, w.oneIndex(req), rounding*float32(one(!exact)))
+					if c := r.Coverage; c.Eligible+c.RuledOut.Time+c.RuledOut.Area != len(w.owners) {
+						t.Errorf("%s at member %d of %v, fan-out %d: %+v", name, member, size, fanout, c)
 					}
 				}
 			}
@@ -87,28 +102,73 @@ func TestTheWeightsAreThoseOfOneIndexOverTheArchivesThatAreNotMissing(t *testing
 	}
 }
 
-func TestABystanderIsNotNeededWhereItsWordsCannotMatter(t *testing.T) {
-	w := newWorld(t, 4, 1)
-	w.add(1, "a", 0, "dune reed")
-	w.add(1, "b", 0, "reed")
-	w.add(2, "a", 100_000_000, "tern")
-	w.publish()
-	w.owners[2].paused, w.owners[3].paused = true, true
-	search := func(text string, except ...string) Result {
-		req := w.request(text, 5)
-		req.Query, req.Page.Order, req.Archives.Except = query.All(req.Query, query.Overlapping(record.Span{End: 1})), query.Relevance, except
-		r, _ := w.search(req)
-		return r
+func TestKeepersCountTheWordsOfALargeAlliance(t *testing.T) {
+	w, req := uneven(t, 3, 253)
+	for _, o := range w.owners {
+		o.alter = func(op ask.Op, _ *ask.Reply) {
+			if op == ask.OpStats {
+				t.Errorf("%s was asked for its statistics", o.archive)
+			}
+		}
 	}
-	wantMissing(t, search("reed"), coverage.Partial, "a0002 timeout") // and not a0003, which is empty
-	wantMissing(t, search("reed", "a0002"), coverage.Complete)
-	wantMissing(t, search("dune"), coverage.Complete) // one match has one order
+	r, took := w.search(req)
+	wantWeights(t, "all up", r.Weights, w.oneIndex(req), rounding)
+	if c := r.Coverage; c.Asked != 3 || c.Probes > 4 || took > 2*time.Millisecond {
+		t.Errorf("after %v: %+v", took, c)
+	}
+
+	// Each group has eight keepers, of which three are tried.
+	for name, c := range map[string]struct {
+		alter  func(*ask.Reply)
+		blamed bool
+	}{
+		"of 0.5.0":    {alter: func(r *ask.Reply) { r.Status = ask.Unsupported }},
+		"no layers":   {alter: func(r *ask.Reply) { r.Payload = make([]byte, len(r.Payload)/2) }},
+		"cut replies": {func(r *ask.Reply) { r.Payload = r.Payload[1:] }, true},
+	} {
+		spoilt := map[int]bool{}
+		for id, o := range w.owners {
+			group := manifest.Group(wire.NodeID(id), manifest.Groups(w.members.Roster))
+			o.alter = func(op ask.Op, r *ask.Reply) {
+				if op == ask.OpTally && !spoilt[group] {
+					spoilt[group] = true
+					c.alter(r)
+				}
+			}
+		}
+		w.blamed = nil
+		again, _ := w.search(req)
+		wantMissing(t, again, coverage.Complete)
+		if wantWeights(t, "a first keeper with "+name, again.Weights, r.Weights, 0); c.blamed != (len(w.blamed) > 0) {
+			t.Errorf("%s: %v are blamed", name, w.blamed)
+		}
+	}
+	for _, o := range w.owners {
+		isBusyFor(ask.OpTally)(o)
+	}
+	r, _ = w.search(req)
+	wantMissing(t, r, coverage.Complete)
+}
+
+func TestAnArchiveWhoseTiersLackItsWordsIsAskedForThem(t *testing.T) {
+	w, req := uneven(t, 3, 61)
+	last := w.owners[len(w.owners)-1]
+	last.pub.WidenBy(summary.OutlineOf(last.records))()
+	w.now = w.now.Add(time.Second)
+	release, _ := last.pub.Tick(w.now)
+	w.view.Write(func(s *view.State) { s.Set(release.Manifest, w.now) })
+	asked := false
+	last.alter = func(op ask.Op, _ *ask.Reply) { asked = asked || op == ask.OpStats }
+	r, _ := w.search(req)
+	if wantWeights(t, "during a load", r.Weights, w.oneIndex(req), rounding); !asked {
+		t.Error("it was not asked")
+	}
 }
 
 func TestTheWeightsAreThoseOfTheArchivesThatAreSearched(t *testing.T) {
 	w, req := uneven(t, 3, 2)
 	w.owners[2].paused, w.owners[4].paused = true, true
-	want := w.oneIndex(req, Result{Coverage: coverage.Report{Missing: []coverage.Missing{{Archive: "a0002"}, {Archive: "a0004"}}}})
+	want := w.oneIndex(req, "a0002", "a0004")
 	for _, req.Archives = range []query.Archives{{Only: []string{"a0000", "a0001", "a0003"}}, {Except: []string{"a0002", "a0004"}}} {
 		r, _ := w.search(req)
 		if wantMissing(t, r, coverage.Complete); r.Weights.MeanWords != want.MeanWords || !slices.Equal(r.Weights.IDF, want.IDF) {
@@ -120,25 +180,22 @@ func TestTheWeightsAreThoseOfTheArchivesThatAreSearched(t *testing.T) {
 func TestABystanderCountsThoughItsManifestEstimatesNoRecords(t *testing.T) {
 	w, req := uneven(t, 2, 1)
 	w.planner.cfg.View.Read(func(state *view.State) { state.Entries[2].Records = 0 })
-	w.owners[2].alter = func(_ ask.Op, r *ask.Reply) { r.Status = ask.Busy }
 	r, _ := w.search(req)
-	wantMissing(t, r, coverage.Partial, "a0002 busy")
+	wantWeights(t, "no estimate", r.Weights, w.oneIndex(req), rounding)
 }
 
-func TestAPriceCountsTheBystandersOfASearchByRelevance(t *testing.T) {
-	w, req := uneven(t, 1, 99)
+func TestAPriceLimitsTheRequestsForStatistics(t *testing.T) {
+	w, req := uneven(t, 1, fewWeighed-1)
 	req.MinCoverage = 1
-	refused := 0
+	limited := 0
 	for range 50 {
-		w.priced(3)
-		r, _ := w.search(req)
-		if c := r.Coverage; c.Status == coverage.Refused && c.Asked > 0 {
-			if refused++; c.Probes >= 99 || c.Missing[0].Reason != coverage.OverBudget {
-				t.Fatalf("%s: %+v", r.Refusal, c)
-			}
+		w.priced(5)
+		if r, _ := w.search(req); r.Coverage.Status == coverage.Complete && r.Coverage.Probes < fewWeighed {
+			limited++
+			wantWeights(t, "at a price", r.Weights, w.oneIndex(req), rounding)
 		}
 	}
-	if refused == 0 {
+	if limited == 0 {
 		t.Error("the bystanders were asked at any price")
 	}
 }

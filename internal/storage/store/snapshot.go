@@ -267,6 +267,16 @@ func (snap *Snapshot) WordStats(words []string, stop func() bool) (records, tota
 	return snap.For(property.Own).WordStatsWithin(words, shelf.Patience{Stop: stop})
 }
 
+// MeanWords returns the length of the public records that are not on shelves, or zero if that cannot be read.
+func (snap *Snapshot) MeanWords(stop func() bool) float64 {
+	v := snap.For(property.Public)
+	if v.err != nil {
+		return 0
+	}
+	words, _, _ := index.WordStats(v.parts, nil, stop) // a search reports any damage
+	return float64(words) / float64(max(liveIn(v.parts), 1))
+}
+
 // WordStatsWithin is WordStats for a caller that says how it waits for shelves.
 func (v View) WordStatsWithin(words []string, patience shelf.Patience) (records, totalWords int64, docFreq []int64, err error) {
 	snap := v.snap

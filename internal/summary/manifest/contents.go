@@ -37,6 +37,7 @@ const (
 	partSpill // this and the next are described in spill.go
 	partSpillFilter
 	partKeeping // see Keeping
+	partNotes
 )
 
 // shapeOf returns the size of the items that a part is a list of, and how many it may have.
@@ -72,7 +73,7 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 		return 1, 2 * binary.MaxVarintLen64, true
 	case partMembers:
 		return 1, maxMembersPart, true
-	case partKeeping:
+	case partKeeping, partNotes:
 		return 1, 64, true
 	case partRelease:
 		return 1, maxRelease, true
@@ -126,14 +127,15 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 		{partMembers, s.hidden.membersPart(store.forMembers)},
 	}
 	keeping := content{partKeeping, p.keeping.part()}
-	size := words.spill.size() + len(keeping.bytes)
+	noted := content{partNotes, notes{meanSteps: p.outline.meanSteps, reach: p.reaching.next(p.incarnation, store, p.until)}.part()}
+	size := words.spill.size() + len(keeping.bytes) + len(noted.bytes)
 	for _, c := range contents {
 		size += len(c.bytes)
 	}
 	if h.Addendum == 0 || words.spill.size() == 0 || size > maxPartBytes {
-		return append(contents, keeping)
+		return append(contents, keeping, noted)
 	}
-	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter}, keeping)
+	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter}, keeping, noted)
 }
 
 // announcedLocked is called once a version has been signed.

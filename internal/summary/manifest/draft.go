@@ -28,6 +28,7 @@ type draft struct {
 	took    time.Duration // to prepare, as the next call of Maintain finds
 	built   built
 	narrow  bool // its stack is rid of the records that were purged by then, or of enough of them
+	merged  bool // its stack has every record of the live one, since it was made of their runs alone
 }
 
 // announces reports whether keepers are to fetch the draft's tiers before they are used.
@@ -159,9 +160,14 @@ func (p *Publisher) adopt(now time.Duration) (err error) {
 		p.mu.Unlock()
 		return fmt.Errorf("rebuild the manifest: %w", err)
 	}
+	before := p.live.Load()
 	p.draft, p.backlog = nil, nil
 	p.serveLocked(now)
 	p.showLocked()
+	// The archive's own records can cause a rebuild, which other members must not be able to tell.
+	if d.outline == nil && !d.merged || !before.sameOutlines(p.live.Load()) {
+		p.reaching.narrowed(p.seq)
+	}
 	// A write that the new summary passes by chance may be missing from the signed
 	// version, so that version must get no more beats, even though it is the wider.
 	wake, purged := p.noteLocked(due), p.keysBuilt.store.purged

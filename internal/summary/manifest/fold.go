@@ -59,7 +59,7 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 		f.hidings = store.hidings
 	}
 	if merged == len(f.live) && !f.lost && !f.narrows {
-		f.inputs.runs = append(f.inputs.runs, f.pending...)
+		f.inputs.runs, d.merged = append(f.inputs.runs, f.pending...), true
 		return f.finish(d, f.before, largest)
 	}
 	sources := slices.SortedStableFunc(slices.Values(append(snap.Summaries(), f.live[:merged].lapsed(snap)...)), func(a, b summary.Source) int { return cmp.Compare(a.Newest, b.Newest) })

@@ -154,7 +154,7 @@ func TestOwnRecordsLeaveAManifestAsItWouldBeWithoutThem(t *testing.T) {
 				t.Errorf("%s, part %d differs", when, tag/wire.Field)
 			}
 		}
-		if a.Records != b.Records || a.gaps != b.gaps || a.lull != b.lull || with.words.stack.weight().records != without.words.stack.weight().records {
+		if a.Records != b.Records || a.MeanWords() != b.MeanWords() || a.gaps != b.gaps || a.lull != b.lull || with.words.stack.weight().records != without.words.stack.weight().records {
 			t.Errorf("%s, the heads or the tiers differ: %+v and %+v", when, a.Head, b.Head)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/tier"
 )
 
 // hiding is the part of a Publisher's state that concerns hidden records. mu guards it.
@@ -44,6 +45,9 @@ func (h *hiddenOutlines) full() bool {
 	return slices.ContainsFunc(h[:], func(o *outline) bool { return o != nil && o.cells.Full() })
 }
 
+// measuringTime is how long a start, or a rebuild, waits for the disk to give the lengths of deleted and hidden records.
+const measuringTime = 2 * time.Second
+
 // buildOutlines returns those of a snapshot's public records and of its others.
 func (p *Publisher) buildOutlines(snap Snapshot) (public *outline, others hiddenOutlines, err error) {
 	var of [property.Audiences]*summary.Summary
@@ -55,6 +59,9 @@ func (p *Publisher) buildOutlines(snap Snapshot) (public *outline, others hidden
 	others.widen(p.cfg.Self, &of)
 	if public, err = p.buildOutline(snap.Summaries()); err == nil && snap.CensusOutdated() {
 		public.addProperties(&summary.Outline{Properties: property.Census{More: true}})
+	}
+	if err == nil {
+		public.meanSteps = stepsOf(snap.MeanWords(tier.After(measuringTime)))
 	}
 	return public, others, err
 }
@@ -183,6 +190,7 @@ func (p *Publisher) coverLapsed(now time.Duration) error {
 	widen()
 
 	p.mu.Lock()
+	p.reaching.narrowed(snap.Seq())
 	p.setUntilLocked(snap.Embargoes().With(p.untilSince))
 	p.mu.Unlock()
 	p.cfg.Wake()

@@ -49,6 +49,7 @@ type Manifest struct {
 	Release  string       // of its owner's program
 	About    *about.About // nil if its owner says nothing
 
+	notes notes
 	parts []part // as Head.parts lists them
 }
 
@@ -92,6 +93,7 @@ func (m *Manifest) decode(prev *Manifest) error {
 		}
 	}
 	m.decodeStack(prev)
+	m.notes = readNotes(m.part(partNotes))
 	m.newest, m.open, m.tags, m.steps = m.part(partNewest), m.part(partOpen), m.part(partTags), m.part(partSteps)
 	m.properties = m.part(partProperties)
 

@@ -24,6 +24,8 @@ type outline struct {
 
 	census     property.Census
 	properties property.Packed // of census
+
+	meanSteps uint32 // as in notes, when it was built
 }
 
 const outlineGaps = summary.AnyPlace | summary.AnyInstrument | summary.AnyKeyword | summary.AnyProperty

@@ -75,21 +75,26 @@ func (p *Pruner) AppendRequest(dst []byte, claims []Claim, floor int64) []byte {
 	claims = claims[:min(len(claims), maxClaims)]
 	for dst = wire.AppendFlag(slices.Grow(dst, 64+4*len(claims)), tagMeant, true); len(claims) > 0; {
 		dst = wire.AppendNested(dst, tagProbe, func(dst []byte) []byte {
-			key, before := claims[0].Key, int64(0)
+			key, before := claims[0].Key, wire.NodeID(0)
 			for dst = p.appendWant(dst, key, floor); len(claims) > 0 && claims[0].Key == key; claims = claims[1:] {
 				if ahead := claims[min(8, len(claims)-1)].Manifest.stack; len(ahead) > 0 {
 					cpu.PrefetchAt(&ahead[len(ahead)-1].Shape)
 				}
-				m, serial := claims[0].Manifest, tier.Serial(0)
-				if len(m.stack) > 0 {
-					serial = m.stack[len(m.stack)-1].Serial()
-				}
-				dst, before = binary.LittleEndian.AppendUint16(binary.AppendVarint(dst, int64(m.owner)-before), uint16(serial)), int64(m.owner)
+				dst, before = claims[0].Manifest.appendClaim(dst, before), claims[0].Manifest.owner
 			}
 			return dst
 		})
 	}
 	return dst
+}
+
+// appendClaim names m's stack, after that of another owner.
+func (m *Manifest) appendClaim(dst []byte, before wire.NodeID) []byte {
+	var serial tier.Serial
+	if len(m.stack) > 0 {
+		serial = m.stack[len(m.stack)-1].Serial()
+	}
+	return binary.LittleEndian.AppendUint16(binary.AppendVarint(dst, int64(m.owner)-int64(before)), uint16(serial))
 }
 
 func (p *Pruner) appendWant(dst []byte, key int, floor int64) []byte {
@@ -130,6 +135,8 @@ type prover struct {
 	claims int        // of this request so far
 	full   int        // the length of the reply at which it stops proving
 
+	tallies bool // the claims at hand want counts
+
 	tells bool   // the request has tagMeant
 	meant uint64 // of the stacks that it has vouched for so far
 }
@@ -153,9 +160,13 @@ func ProveWithin(dst, request []byte, layers Layers, bytes int, stop func() bool
 		switch f.Tag {
 		case tagMeant:
 			p.tells = f.Flag()
-		case tagProbe:
+		case tagProbe, tagTally:
 			r := wire.NewReader(f.Blob())
-			p.readWant(&r)
+			if p.tallies = f.Tag == tagTally; p.tallies {
+				p.readTallied(&r)
+			} else {
+				p.readWant(&r)
+			}
 			for owner := int64(0); r.Len() > 0; {
 				p.readClaims(&r, &owner, layers)
 				dst = p.proveClaims(dst, stop)
@@ -266,8 +277,11 @@ func (p *prover) tryClaims(bytes int) bool {
 		}
 		p.Warm(run[:len(claims)])
 		for _, c := range claims {
-			c.from = len(p.proofs)
-			p.proofs, c.state = p.Prove(p.proofs, c.slice, &p.want, p.floor)
+			if c.from = len(p.proofs); p.tallies {
+				p.proofs, c.state = p.tally(p.proofs, c.slice)
+			} else {
+				p.proofs, c.state = p.Prove(p.proofs, c.slice, &p.want, p.floor)
+			}
 			if c.to = len(p.proofs); p.Missed() {
 				left = append(left, c)
 			}

@@ -40,6 +40,8 @@ type Snapshot interface {
 	CensusOutdated() bool
 	// Unmerged counts the records of a load that the store is about to merge. It only decides when to fold.
 	Unmerged() int64
+	// MeanWords returns about how many words a public record has, or zero if there are none or stop has ended a wait for the disk.
+	MeanWords(stop func() bool) float64
 	Release()
 }
 
@@ -105,6 +107,7 @@ type Publisher struct {
 	roster   uint64
 	members  int
 	keeping  Keeping
+	reaching reaching
 
 	conditions Conditions
 

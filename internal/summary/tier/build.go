@@ -45,6 +45,7 @@ type Builder struct {
 	stretches          []stretch
 	entry              entry.Entry
 	keys               [entry.Kinds][]entry.Key // of the page
+	counts             []Rough                  // of its words
 	page, values, list bitWriter
 	listCount          int // of the page
 	pages, lists, sent []byte
@@ -168,6 +169,7 @@ func (b *Builder) add(e *entry.Entry) {
 	if b.keys[kind] = append(b.keys[kind], e.Key); kind != entry.Word {
 		return
 	}
+	b.counts = append(b.counts, RoughOf(e.Records))
 	if b.addUses(e); !b.values.flag(b.placed(e)) {
 		return
 	}
@@ -242,6 +244,8 @@ func (b *Builder) endPage() {
 	}
 	b.page.append(&b.values)
 	b.values.reset()
+	putCounts(&b.page, b.counts)
+	b.counts = b.counts[:0]
 	b.pages, b.listCount = wire.AppendBytes(b.pages, b.page.bytes()), 0
 }
 

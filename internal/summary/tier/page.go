@@ -9,7 +9,7 @@ import (
 
 // A page is bits. Its counts are Golomb numbers.
 //
-//	lists outside | words | prefixes | ids | the fingerprint of each key, in that order | the value of each word (value.go)
+//	lists outside | words | prefixes | ids | the fingerprint of each key, in that order | the value of each word (value.go) | their counts (count.go)
 
 // precision is the bits of a lone fingerprint, so one absent key in 2^precision passes a tier. With more keys in a page each has more bits.
 var precision = [entry.Kinds]int{entry.Word: 12, entry.Prefix: 8, entry.ID: 11}

@@ -16,6 +16,11 @@ func RunFollowing(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, following)
 }
 
+// RunFollowingNarrowly is RunFollowing with conditions that manifests often rule out.
+func RunFollowingNarrowly(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, following|narrowly)
+}
+
 // copyKeeper is a client that keeps a copy of a search's matches.
 type copyKeeper struct {
 	request planner.Request
@@ -25,11 +30,19 @@ type copyKeeper struct {
 	level   bool // its last page was complete, and had no more
 }
 
-func newCopyKeepers() (keepers []*copyKeeper) {
-	for _, text := range []string{"", "common1 OR common2"} {
-		keepers = append(keepers, &copyKeeper{request: Ask(text, nil, 0), cursor: new(changes.Cursor).Encode(nil), copies: map[string]map[string][]byte{}})
+func newCopyKeeper(req planner.Request) *copyKeeper {
+	return &copyKeeper{request: req, cursor: new(changes.Cursor).Encode(nil), copies: map[string]map[string][]byte{}}
+}
+
+func newCopyKeepers() []*copyKeeper {
+	return []*copyKeeper{newCopyKeeper(Ask("", nil, 0)), newCopyKeeper(Ask("common1 OR common2", nil, 0))}
+}
+
+func narrowCopyKeepers() []*copyKeeper {
+	return []*copyKeeper{
+		newCopyKeeper(Ask("common3 new1*", nil, 0)), newCopyKeeper(Ask("new3* OR new5*", nil, 0)),
+		newCopyKeeper(Ask("common0", &[2]float64{60, 0}, 60)), newCopyKeeper(Ask("", &[2]float64{-40, 20}, 40)),
 	}
-	return keepers
 }
 
 // poll asks a node for the next page, unless the last may yet come.

@@ -96,17 +96,22 @@ const (
 	alone
 	night
 	upgrades
+	narrowly
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	goOff := kind&evening != 0
 	cutsOff := kind&alone != 0
 	offices, restarts := kind&night != 0, kind&upgrades != 0
-	kind &^= evening | alone | night | upgrades
+	followers := newCopyKeepers
+	if kind&narrowly != 0 {
+		followers = narrowCopyKeepers
+	}
+	kind &^= evening | alone | night | upgrades | narrowly
 	hides := kind == hiding || kind == following
 	var keepers []*copyKeeper
 	if kind == following {
-		keepers = newCopyKeepers()
+		keepers = followers()
 	}
 	if hides {
 		kind = []variant{plain, mirrored, shelved}[seed%3]

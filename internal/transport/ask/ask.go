@@ -46,9 +46,14 @@ const (
 	OpPlan
 	// OpDate wants nothing but the Date of its reply.
 	OpDate
+	// OpTally asks a keeper how many of others' records have some words. The manifest package has its payloads.
+	OpTally
 
-	lastOp = OpDate
+	lastOp = OpTally
 )
+
+// ForKeeper reports whether a request is about the layers that a machine keeps, and not about its archive.
+func (o Op) ForKeeper() bool { return o == OpProve || o == OpTally }
 
 // Request is one ask.
 type Request struct {
@@ -125,7 +130,7 @@ func (r *Request) Purpose() wire.Purpose {
 		}
 	case OpProve, OpDate:
 		return wire.ForProbe
-	case OpStats:
+	case OpStats, OpTally:
 		return wire.ForStats
 	case OpPlan:
 		return wire.ForPlan

@@ -41,6 +41,7 @@ type snapshot struct {
 	purges  int
 
 	oldCensus bool
+	maker     changes.Maker
 }
 
 var writes atomic.Uint64
@@ -131,6 +132,13 @@ func (s *Store) SetCensusOutdated(outdated bool) {
 	s.now.oldCensus = outdated
 }
 
+// SetMaker has the store say who made its last write.
+func (s *Store) SetMaker(maker changes.Maker) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now.maker = maker
+}
+
 // Clone returns a copy, such as a backup is.
 func (s *Store) Clone() *Store { return &Store{now: s.Snapshot().(snapshot)} }
 
@@ -165,7 +173,19 @@ func (s snapshot) Records() (n int64) {
 	return n
 }
 
-func (s snapshot) Maker() changes.Maker { return 0 }
+func (s snapshot) MeanWords(func() bool) float64 {
+	words := 0
+	for _, p := range s.parts {
+		for _, r := range p.records {
+			for range r.Words() {
+				words++
+			}
+		}
+	}
+	return float64(words) / float64(max(s.Records(), 1))
+}
+
+func (s snapshot) Maker() changes.Maker { return s.maker }
 
 func (s snapshot) Position() summary.Position {
 	if len(s.history) == 0 {

@@ -53,6 +53,8 @@ func TestHiding(t *testing.T) { playSeeds(t, sim.RunHiding) }
 
 func TestFollowing(t *testing.T) { playSeeds(t, sim.RunFollowing) }
 
+func TestNarrowFollowers(t *testing.T) { playSeeds(t, sim.RunFollowingNarrowly) }
+
 func chosenSeeds() (chosen []uint64) {
 	if testing.Short() {
 		*seeds = min(*seeds, 16)

@@ -163,6 +163,8 @@ func (st store) Seq() uint64    { return uint64(st.records) }
 func (st store) Records() int64 { return st.records }
 func (st store) Purged() uint64 { return 0 }
 
+func (st store) MeanWords(func() bool) float64 { return 16 } // it ranks no page
+
 func (st store) Maker() changes.Maker       { return 0 }
 func (st store) Position() summary.Position { return summary.Position{Seq: st.Seq()} }
 func (st store) Has(summary.Position) bool  { return true }

@@ -43,7 +43,7 @@ func (a *alliance) run(n int, s *search) error {
 		return err
 	}
 	req := planner.Request{Query: q, Page: query.Page{Limit: s.PageSize(), Order: mixquery.Order(s.Query)}, Deadline: ask.DefaultDeadline, MaxFanout: -1}
-	// A page by relevance asks the same archives as a count, and every member for its statistics.
+	// A page by relevance asks the same archives as a count, and the keepers of each word for its counts.
 	floor, ranked := s.Floor(), req.Page.Order == query.Relevance
 	if ranked || s.GroupBy != "" {
 		req.Page.Order, req.Page.Count, floor = query.Newest, true, math.MinInt64
@@ -70,7 +70,8 @@ func (a *alliance) run(n int, s *search) error {
 		s.count, err = a.plan(n, s, req)
 	}
 	if ranked && s.page.asks > 0 {
-		s.page.probes, s.count.probes = s.page.probes+len(a.archives), s.count.probes+len(a.archives)
+		tallies := len(q.ScoredWords()) * manifest.GroupsOfKey(manifest.Groups(a.members.Roster))
+		s.page.probes, s.count.probes = s.page.probes+tallies, s.count.probes+tallies
 	}
 	return err
 }
