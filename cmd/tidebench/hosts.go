@@ -63,7 +63,6 @@ Later steps can be given in a later command. Every driver keeps the files status
 	flags.DurationVar(&o.Plan.Warmup, "warmup", 10*time.Second, "untimed load before each trial")
 	flags.Float64Var(&o.Plan.Writes, "writes", 5, "records written for each search")
 	flags.IntVar(&o.Plan.Sample, "sample", 600, "about how many answers of each trial to check")
-	flags.BoolVar(&o.BusyPlanners, "busy-planners", false, "send most of each site's searches to a few of its nodes")
 	flags.DurationVar(&o.Standard.Limit, "limit", 750*time.Millisecond, "the latency of a good answer")
 	flags.DurationVar(&o.Standard.ClockSlack, "clock-slack", 100*time.Millisecond, "how far apart the machines' clocks may be")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("host"), cmd.MarkFlagRequired("secret")))

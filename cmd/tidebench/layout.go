@@ -33,13 +33,15 @@ func (o *dealing) register(cmd *cobra.Command) {
 	flags.BoolVar(&o.Mirrors, "mirrors", false, "give each archive a mirror, in another site")
 	flags.Int64Var(&o.ShelfRecords, "shelf-records", 0, "give larger archives shelves that each hold about this many records (default: no shelves)")
 	flags.IntVar(&o.ShelfCopies, "shelf-copies", shelver.DefaultCopies, "how many shelves have each segment")
+	flags.BoolVar(&o.BusyPlanners, "busy-planners", false, "send most of each site's searches to a few of its nodes, and give those the room")
+	flags.IntVar(&o.Spares, "spares", 0, "leave so many of the worst servers out, or fewer if the others have no room")
 	flags.Float64SliceVar(&o.diskGB, "disk-gb", nil, "deal no machine more than fits on disks of these sizes, at the peak of the load (default: no limit)")
 	cobra.CheckErr(cmd.MarkFlagRequired("hosts"))
 }
 
 func (o *dealing) readHosts() ([]hosts.Host, error) {
-	if o.ShelfCopies < 1 || len(o.diskGB) > 0 && !(slices.Min(o.diskGB) > 0) {
-		return nil, errors.New("--shelf-copies must be at least 1, and --disk-gb above 0")
+	if o.ShelfCopies < 1 || o.Spares < 0 || len(o.diskGB) > 0 && !(slices.Min(o.diskGB) > 0) {
+		return nil, errors.New("--shelf-copies must be at least 1, --spares at least 0, and --disk-gb above 0")
 	}
 	list, err := os.ReadFile(o.list)
 	if err != nil {

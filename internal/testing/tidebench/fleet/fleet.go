@@ -36,14 +36,13 @@ type Config struct {
 	Program   string   // tidewater
 	Alliance  hosts.Alliance
 
-	Patience     time.Duration // after so much silence a machine is lost
-	Measure      time.Duration // how long each machine's speed is measured
-	LoadLimit    time.Duration
-	Settle       time.Duration // from the end of the load until any trial
-	WarmLimit    time.Duration
-	Plan         driver.Plan // the writes, warm-up and sample of every trial
-	Standard     driver.Standard
-	BusyPlanners bool
+	Patience  time.Duration // after so much silence a machine is lost
+	Measure   time.Duration // how long each machine's speed is measured
+	LoadLimit time.Duration
+	Settle    time.Duration // from the end of the load until any trial
+	WarmLimit time.Duration
+	Plan      driver.Plan // the writes, warm-up and sample of every trial
+	Standard  driver.Standard
 }
 
 // ErrWrong means that the check found a wrong answer.

@@ -126,7 +126,7 @@ func (m *machine) offer(ctx context.Context, t *trial) (err error) {
 	if err := d.AskOnly(m.near(t.Drivers)); err != nil {
 		m.note(fmt.Errorf("searches go to every site: %w", err))
 	}
-	if m.BusyPlanners {
+	if m.Alliance.BusyPlanners {
 		d.FavourFirstNodes()
 	}
 	var counting sync.Mutex

@@ -2,6 +2,7 @@ package hosts
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,6 +19,10 @@ type Wanted struct {
 	// An archive of over ShelfRecords has shelves that each hold about that many, with their copies. Zero means no shelves.
 	ShelfRecords int64
 	ShelfCopies  int
+	// BusyPlanners says that the first nodes of each site get most of its searches.
+	BusyPlanners bool
+	// Spares is how many of the worst servers get nothing, if the others have room for all.
+	Spares int
 }
 
 // Deal says where each process runs.
@@ -26,6 +31,8 @@ type Deal struct {
 	Disks   []int    // likewise: which of its host's disks each is on
 	Shelves []int    // how many each archive has
 	Loads   []Load   // in the order of the servers given
+	Spares  []Host   // which have no load, the worst first
+	Portals []Portal // the busiest first
 }
 
 // Load is what one host was dealt.
@@ -35,6 +42,7 @@ type Load struct {
 	Needs
 	// Reserves has, by disk, the bytes that are foreseen for other files than segments.
 	Reserves map[int]int64
+	unsteady float64 // the load that it seems to have for that
 	capacity float64
 	onDisk   []Needs
 }
@@ -43,6 +51,7 @@ type Load struct {
 type process struct {
 	place, archive int
 	kind           kind
+	often          bool // many searches wait for it
 	Needs
 }
 
@@ -54,48 +63,84 @@ const (
 	shelf
 )
 
-// To deals the heaviest process first, each to the host that is then least loaded. If they do not fit so, it begins again with those
-// that need most disk. An archive's shelves are in its node's site, on hosts that have no other process of it. Its mirror is
-// in another site, if there are several. Only with one copy, and fewer servers than shelves, does a host have several of them.
-func (w Wanted) To(hosts []Host) (*Deal, error) {
-	if d, err := w.deal(hosts, func(p process, all Needs) float64 { return p.shareOf(all) }); err == nil {
-		return d, nil
+// To deals the heaviest process first, each to the host that is then least loaded. If they do not fit so, it begins again, and
+// has all but the heaviest members follow in the order of their disk. An archive's shelves are in its node's site, on hosts that
+// have no other process of it. Its mirror is in another site, if there are several. Only with one copy, and fewer servers than
+// shelves, does a host have several of them.
+func (w Wanted) To(hosts []Host) (d *Deal, err error) {
+	servers := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Driver })
+	if len(servers) == 0 {
+		return nil, errors.New("there is no server")
 	}
-	return w.deal(hosts, func(p process, _ Needs) float64 { return float64(p.PeakBytes()) })
-}
-
-func (w Wanted) deal(hosts []Host, rank func(p process, all Needs) float64) (*Deal, error) {
-	d := &Deal{}
-	for _, h := range hosts {
-		if !h.Driver {
-			d.Loads = append(d.Loads, Load{Host: h, Reserves: map[int]int64{}, onDisk: make([]Needs, len(h.Disks))})
+	worst := Worst(servers)
+	for spares := min(w.Spares, (len(servers)-1)/3); ; spares = spares * 3 / 4 {
+		left := slices.DeleteFunc(slices.Clone(servers), func(h Host) bool {
+			return slices.ContainsFunc(worst[:spares], func(spare Host) bool { return spare.Name == h.Name })
+		})
+		for _, byDisk := range []bool{false, true} {
+			if d, err = w.deal(left, byDisk); err == nil {
+				d.Spares = worst[:spares]
+				return d, nil
+			}
+		}
+		if spares == 0 {
+			return nil, err
 		}
 	}
+}
+
+func (w Wanted) deal(servers []Host, byDisk bool) (*Deal, error) {
+	d, cores := &Deal{Shelves: w.shelves()}, 0
+	for _, h := range servers {
+		d.Loads, cores = append(d.Loads, Load{Host: h, Reserves: map[int]int64{}, onDisk: make([]Needs, len(h.Disks))}), cores+h.Cores
+	}
 	d.setCapacities()
+	sites := w.sitesOf(d)
+	d.Portals = sites.settlePortals()
 	processes := w.processes(d)
 	d.Hosts, d.Disks = make([]string, len(processes)), make([]int, len(processes))
 	var all Needs
 	for _, p := range processes {
 		all = all.plus(p.Needs)
 	}
-	slices.SortStableFunc(processes, func(a, b process) int { return cmp.Compare(rank(b, all), rank(a, all)) })
-	homes, several := w.homes(d)
-	used := make([][]*Load, len(w.Sizes)) // by archive
+	var heavy, rest []process
 	for _, p := range processes {
-		var best *Load
-		for i := range d.Loads {
-			l, home := &d.Loads[i], homes[p.archive]
-			suits := home == "" || !several || (l.Site == home) != (p.kind == mirror)
-			if suits && l.diskFor(p) >= 0 && (best == nil || l.with(p, all) < best.with(p, all)) && w.mayJoin(d, p, l, used[p.archive]) {
-				best = l
+		if p.kind != shelf && p.often && p.weight/all.weight*float64(cores) > 1 { // it fills a core
+			p.room = heavyRoom * p.weight
+			heavy = append(heavy, p)
+		} else {
+			rest = append(rest, p)
+		}
+	}
+	used := make([][]*Load, len(w.Sizes)) // by archive
+	dealAll := func(processes []process, rank func(process) float64) error {
+		slices.SortStableFunc(processes, func(a, b process) int { return cmp.Compare(rank(b), rank(a)) })
+		for _, p := range processes {
+			var best *Load
+			for i := range d.Loads {
+				l := &d.Loads[i]
+				if l.diskFor(p) >= 0 && (best == nil || l.with(p, all) < best.with(p, all)) && sites.suits(p, l.Site) && w.mayJoin(d, p, l, used[p.archive]) {
+					best = l
+				}
 			}
+			if best == nil {
+				return fmt.Errorf("too few hosts with room, in all or in one site, for an archive of %d records with %d shelves. All need %.1f GB, and more in the load",
+					w.Sizes[p.archive], d.Shelves[p.archive], float64(all.Bytes)/1e9)
+			}
+			d.Hosts[p.place], d.Disks[p.place], used[p.archive] = best.Name, best.take(p), append(used[p.archive], best)
+			sites.settle(p.archive, sites.named(best.Site)) // a node comes before its mirror
 		}
-		if best == nil {
-			return nil, fmt.Errorf("too few hosts with room, in all or in one site, for an archive of %d records with %d shelves. All need %.1f GB, and more in the load",
-				w.Sizes[p.archive], d.Shelves[p.archive], float64(all.Bytes)/1e9)
-		}
-		d.Hosts[p.place], d.Disks[p.place], used[p.archive] = best.Name, best.take(p), append(used[p.archive], best)
-		homes[p.archive] = cmp.Or(homes[p.archive], best.Site) // a node comes before its mirror
+		return nil
+	}
+	rank := func(p process) float64 { return p.shareOf(all) }
+	if err := dealAll(heavy, rank); err != nil {
+		return nil, err
+	}
+	if sites.settleShelved(); byDisk {
+		rank = func(p process) float64 { return float64(p.PeakBytes()) }
+	}
+	if err := dealAll(rest, rank); err != nil {
+		return nil, err
 	}
 	w.swapSome(d)
 	return d, nil
@@ -115,73 +160,50 @@ func (w Wanted) mayJoin(d *Deal, p process, l *Load, used []*Load) bool {
 	return has < most
 }
 
-// homes gives each archive with shelves a site, the largest first, so that the sites get records in proportion to their capacity.
-func (w Wanted) homes(d *Deal) (homes []string, several bool) {
-	type site struct {
-		name           string
-		hosts          int
-		speed, records float64
-	}
-	var sites []site
-	for _, l := range d.Loads {
-		at := slices.IndexFunc(sites, func(s site) bool { return s.name == l.Site })
-		if at < 0 {
-			at, sites = len(sites), append(sites, site{name: l.Site})
-		}
-		sites[at].hosts, sites[at].speed = sites[at].hosts+1, sites[at].speed+l.capacity
-	}
-	homes, archives := make([]string, len(w.Sizes)), make([]int, len(w.Sizes))
-	for i := range archives {
-		archives[i] = i
-	}
-	slices.SortStableFunc(archives, func(a, b int) int { return cmp.Compare(w.Sizes[b], w.Sizes[a]) })
-	for _, archive := range archives {
-		var best *site
-		size := float64(w.Sizes[archive])
-		for i := range sites {
-			if s := &sites[i]; s.hosts > d.Shelves[archive] && (best == nil || (s.records+size)/s.speed < (best.records+size)/best.speed) {
-				best = s
-			}
-		}
-		if best != nil && d.Shelves[archive] > 0 {
-			homes[archive], best.records = best.name, best.records+size
-		}
-	}
-	return homes, len(sites) > 1
-}
-
 // swapSome has every other node change places with its mirror. Otherwise the sites that are listed first would have most nodes.
 func (w Wanted) swapSome(d *Deal) {
 	for archive, n := 0, len(w.Sizes); w.Mirrors && archive < n; archive += 2 {
-		if d.Shelves[archive] == 0 {
+		if d.Shelves[archive] == 0 && archive >= len(d.Portals) {
 			d.Hosts[archive], d.Hosts[n+archive] = d.Hosts[n+archive], d.Hosts[archive]
 			d.Disks[archive], d.Disks[n+archive] = d.Disks[n+archive], d.Disks[archive]
 		}
 	}
 }
 
-// processes lists them in the order of their places, and sets d.Shelves.
-func (w Wanted) processes(d *Deal) (all []process) {
-	for _, size := range w.Sizes {
-		shelves := 0
+// shelves returns how many each archive has.
+func (w Wanted) shelves() []int {
+	shelves := make([]int, len(w.Sizes))
+	for archive, size := range w.Sizes {
 		if w.ShelfRecords > 0 && size > w.ShelfRecords {
-			shelves = int((size*int64(w.ShelfCopies) + w.ShelfRecords - 1) / w.ShelfRecords)
+			shelves[archive] = int((size*int64(w.ShelfCopies) + w.ShelfRecords - 1) / w.ShelfRecords)
 		}
-		d.Shelves = append(d.Shelves, shelves)
 	}
+	return shelves
+}
+
+// processes lists them in the order of their places.
+func (w Wanted) processes(d *Deal) (all []process) {
+	var records int64
+	for _, size := range w.Sizes {
+		records += size
+	}
+	mean := records / int64(len(w.Sizes))
 	members, upkeep := []kind{node}, upkeepAmong(w.Sizes)
 	if w.Mirrors {
 		members = append(members, mirror)
 	}
 	for _, k := range members {
 		for archive, size := range w.Sizes {
-			all = append(all, process{len(all), archive, k, upkeep.plus(needsOfMember(size, w.bytesOf(archive), d.Shelves[archive] > 0, w.Mirrors))})
+			all = append(all, process{len(all), archive, k, size > oftenAsked*mean, upkeep.plus(needsOfMember(size, w.bytesOf(archive), d.Shelves[archive] > 0, w.Mirrors))})
 		}
 	}
 	for archive, shelves := range d.Shelves {
 		for number := range shelves {
-			all = append(all, process{len(all), archive, shelf, needsOfShelf(w.Sizes[archive], w.bytesOf(archive), w.ShelfCopies, number, shelves)})
+			all = append(all, process{len(all), archive, shelf, w.Sizes[archive] > oftenAsked*mean, needsOfShelf(w.Sizes[archive], w.bytesOf(archive), w.ShelfCopies, number, shelves)})
 		}
+	}
+	for _, p := range d.Portals {
+		all[p.Archive].weight, all[p.Archive].often = all[p.Archive].weight+planningWeight*float64(records)*p.Share, true
 	}
 	return all
 }
@@ -196,19 +218,34 @@ func (w Wanted) bytesOf(archive int) sorted.RecordBytes {
 // setCapacities goes by cores, since memory does, and a disk is as fast on every machine. A speed is measured in seconds, and only
 // half of what it shows lasts. So a host that seems fast gets no more for that, and one that seems slow a little less.
 func (d *Deal) setCapacities() {
-	var speeds []float64
+	var speeds, stolen []float64
+	var capacity float64
 	for _, l := range d.Loads {
-		speeds = append(speeds, l.Speed/float64(l.Cores))
+		speeds, stolen = append(speeds, l.Speed/float64(l.Cores)), append(stolen, l.Stolen)
 	}
 	slices.Sort(speeds)
+	slices.Sort(stolen)
 	for i := range d.Loads {
 		l := &d.Loads[i]
 		l.capacity = float64(l.Cores) * math.Sqrt(min(l.Speed/float64(l.Cores)/speeds[len(speeds)/2], 1))
+		capacity += l.capacity
+	}
+	for i := range d.Loads {
+		d.Loads[i].unsteady = shunning * max(d.Loads[i].Stolen-stolen[len(stolen)/2], 0) / capacity
 	}
 }
 
-// with returns how loaded the host would be, were it to take a process.
-func (l *Load) with(p process, all Needs) float64 { return l.plus(p.Needs).shareOf(all) / l.capacity }
+// shunning is how many times the mean load a host seems to have more, for each share of its time that it loses beyond the median.
+const shunning = 5
+
+// with returns how loaded the host would be, were it to take a process. To one that is often asked, an unsteady host seems fuller.
+func (l *Load) with(p process, all Needs) float64 {
+	load := l.plus(p.Needs).shareOf(all) / l.capacity
+	if p.often {
+		load += l.unsteady
+	}
+	return load
+}
 
 // slackShare is the share of each disk that is not dealt, since the estimates may be wrong.
 const slackShare = 32

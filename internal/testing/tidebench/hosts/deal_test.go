@@ -2,6 +2,7 @@ package hosts
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -97,7 +98,7 @@ func TestSixtyBillionRecordsFitOnTwelveHundredCores(t *testing.T) {
 	for cores, count := range [...]int{2: 546, 4: 15, 8: 3} {
 		for range count {
 			i := len(servers)
-			servers = append(servers, Host{fmt.Sprint("h", i), fmt.Sprint("s", i%3), cores, false, float64(cores) * (1 + dice.Float()), []int64{22e9, 8e9}})
+			servers = append(servers, Host{fmt.Sprint("h", i), fmt.Sprint("s", i%3), cores, false, float64(cores) * (1 + dice.Float()), 0, []int64{22e9, 8e9}})
 		}
 	}
 	a := Alliance{corpus.Spec{Name: corpus.Field, Seed: 7, Archives: 1000, Records: 6e10}, Wanted{ShelfRecords: 30e6, ShelfCopies: 1}, 2000}
@@ -133,4 +134,62 @@ func work(d *Deal) (all float64) {
 		all += l.Work
 	}
 	return all
+}
+
+// Servers lose 13% of their time on average, and a few over half.
+func TestTheBusiestProcessesGetLargeAndSteadyHosts(t *testing.T) {
+	for seed := range uint64(4) {
+		var servers []Host
+		dice := corpus.NewDice(seed)
+		for cores, count := range [...]int{2: 540, 4: 15, 8: 6} {
+			for range count {
+				i, stolen := len(servers), min(-0.13*math.Log(1-dice.Float()), 0.7)
+				servers = append(servers, Host{fmt.Sprint("h", i), fmt.Sprint("s", i%3), cores, false, float64(cores) * (1 + dice.Float()) * (1 - stolen), stolen, []int64{23e9, 7e9}})
+			}
+		}
+		wanted := Wanted{ShelfRecords: 30e6, ShelfCopies: 1, BusyPlanners: true, Spares: 45}
+		d, err := Alliance{corpus.Spec{Name: corpus.Field, Seed: seed, Archives: 1000, Records: 6e10}, wanted, 2000}.Deal(servers)
+		if err != nil || len(d.Spares) != 45 || len(d.Loads) != len(servers)-45 {
+			t.Fatal(err, d)
+		}
+		t.Log(d)
+		loads, firsts := map[string]Load{}, map[string]int{}
+		for _, l := range d.Loads {
+			if loads[l.Name] = l; l.Stolen > 0.5 {
+				t.Errorf("%v loses %.2f of its time", l, l.Stolen)
+			}
+		}
+		for archive, host := range d.Hosts[:1000] {
+			l := loads[host]
+			if firsts[l.Site]++; (firsts[l.Site] <= 2 || d.Shelves[archive] > 50) && l.Cores < 4 || firsts[l.Site] <= 8 && l.Cores < 4 && l.Stolen > 0.2 {
+				t.Errorf("archive %d, which is node %d of its site, is on %d cores that lose %.2f", archive, firsts[l.Site], l.Cores, l.Stolen)
+			}
+		}
+		var large, unsteady int
+		shelves := d.Hosts[1000:]
+		for _, n := range d.Shelves {
+			for _, host := range shelves[:n] {
+				if n >= 20 {
+					if large++; loads[host].Stolen > 0.2 {
+						unsteady++
+					}
+				}
+			}
+			shelves = shelves[n:]
+		}
+		if t.Log(unsteady, large); unsteady > large/50 {
+			t.Errorf("%d of the largest archives' %d shelves are on the unsteady seventh of the hosts", unsteady, large)
+		}
+	}
+}
+
+func TestFewerSparesAreLeftOutIfTheOthersLackRoom(t *testing.T) {
+	var servers []Host
+	for i := range 12 {
+		servers = append(servers, Host{Name: fmt.Sprint("h", i), Cores: 2, Speed: float64(10 + i), Disks: []int64{3e9}})
+	}
+	d, err := Wanted{Sizes: []int64{1e8}, ShelfRecords: 1e7, ShelfCopies: 1, Spares: 3}.To(servers)
+	if err != nil || len(d.Spares) != 1 || d.Spares[0].Name != "h0" {
+		t.Error(err, d)
+	}
 }

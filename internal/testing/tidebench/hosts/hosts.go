@@ -2,7 +2,10 @@
 package hosts
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -15,6 +18,8 @@ type Host struct {
 	Driver bool
 	// Speed is how much work it does, in any unit that all share. Parse takes the cores for it.
 	Speed float64
+	// Stolen is the share of its time that its own host took, while it was busy.
+	Stolen float64
 	// Disks has the bytes that are free on each, or is nil for no limit. A process keeps all its files on one.
 	Disks []int64
 }
@@ -38,4 +43,11 @@ func Parse(text string) (all []Host, _ error) {
 		all = append(all, Host{Name: words[0], Site: words[1], Cores: cores, Driver: words[3] == "driver", Speed: float64(cores)})
 	}
 	return all, nil
+}
+
+// Worst returns the hosts in the order of what they do for searches, the least first. Lost time counts thrice, once in the speed,
+// since a search waits for every stall. A large host is worth more, as the busiest processes need it.
+func Worst(all []Host) []Host {
+	worth := func(h Host) float64 { return h.Speed / math.Sqrt(float64(h.Cores)) * (1 - h.Stolen) * (1 - h.Stolen) }
+	return slices.SortedStableFunc(slices.Values(all), func(a, b Host) int { return cmp.Compare(worth(a), worth(b)) })
 }

@@ -82,7 +82,35 @@ func (d *Deal) String() string {
 	}
 	fmt.Fprintf(&text, "for its cores, a server has up to %.2f times the mean of the searches' work, and %.2f times that of the segments\n",
 		most(func(n Needs) float64 { return n.weight }), most(func(n Needs) float64 { return float64(n.Segments) }))
-	return text.String()
+	return text.String() + d.busiest()
+}
+
+// busiest says where the busiest planners and the largest heads are.
+func (d *Deal) busiest() (text string) {
+	const listed = 6
+	describe := func(what string, archives []int) {
+		var parts []string
+		for _, archive := range archives[:min(len(archives), listed)] {
+			l := d.Loads[slices.IndexFunc(d.Loads, func(l Load) bool { return l.Name == d.Hosts[archive] })]
+			parts = append(parts, fmt.Sprintf("%d on %s (%d, %.0f, %d, %d)", archive, l.Name, l.Cores, 100*l.Stolen, l.Members, l.Shelves))
+		}
+		if parts != nil {
+			text += fmt.Sprintf("%s, with their servers' cores, stolen%%, members and shelves: %s\n", what, strings.Join(parts, ", "))
+		}
+	}
+	var portals, heads []int
+	for _, p := range d.Portals {
+		portals = append(portals, p.Archive)
+	}
+	for archive, shelves := range d.Shelves {
+		if shelves > 0 {
+			heads = append(heads, archive)
+		}
+	}
+	slices.SortStableFunc(heads, func(a, b int) int { return d.Shelves[b] - d.Shelves[a] })
+	describe("the busiest planners", portals)
+	describe("the largest heads", heads)
+	return text
 }
 
 func (l Load) String() string {

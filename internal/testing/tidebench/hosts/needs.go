@@ -19,6 +19,7 @@ type Needs struct {
 	// one archive after another, so the folds of the earlier ones have ended by the time that its disk is nearly full.
 	Scratch [2]int64
 	weight  float64
+	room    float64 // more weight, which is left unused
 	Work    float64 // the CPU that its load takes, in records that are built on a shelf
 }
 
@@ -26,6 +27,12 @@ const (
 	// Weight is the CPU that searches take, in records. For planning, gossip and witnessing, a member weighs memberWeight
 	// mean archives. A head holds no records, but passes on every ask, and weighs one in headShare of them.
 	memberWeight, headShare = 1.0, 5
+
+	// All planning together weighs planningWeight of the corpus, which is a seventh of all weights: about 20 ms of a search's 160, with
+	// its packets. An archive of over oftenAsked times the mean size is asked so often that it needs steady hosts. Such have half the records.
+	planningWeight, oftenAsked = 0.3, 4
+	// A busy planner or a large head gets heavyRoom of its weight more, since its packets pass one network, whatever the cores.
+	heavyRoom = 0.5
 
 	// A record that passes through a node to its mirror is pairWork times the work of one that is built, at each of them.
 	// A head's part in a fold, with the layers that it sends, is headWork. A second copy on a shelf is copyWork.
@@ -39,12 +46,12 @@ func (n Needs) PeakBytes() int64 { return n.Bytes + n.Scratch[0] + n.Scratch[1] 
 
 // shareOf returns the largest of three shares: of the CPU for searches, of the segments that they read, and of the load's work.
 func (n Needs) shareOf(all Needs) float64 {
-	return max(n.weight/all.weight, float64(n.Segments)/float64(max(all.Segments, 1)), n.Work/all.Work)
+	return max((n.weight+n.room)/all.weight, float64(n.Segments)/float64(max(all.Segments, 1)), n.Work/all.Work)
 }
 
 func (n Needs) plus(o Needs) Needs {
 	scratch := [2]int64{max(n.Scratch[0], o.Scratch[0]), max(min(n.Scratch[0], o.Scratch[0]), n.Scratch[1], o.Scratch[1])}
-	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.weight + o.weight, n.Work + o.Work}
+	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.weight + o.weight, n.room + o.room, n.Work + o.Work}
 }
 
 // needsOfRecords returns those of some records, of which so many are built on the host and keep their entries there until a fold.
