@@ -13,6 +13,7 @@
 #   SLOW            servers that share each core with a busy loop
 #   LOSE            such as 's2/load/5 d1/trial 7/3': each host vanishes so many seconds into a step
 #   REPLACE         such as 's2/20': so many seconds later it is back, with an empty disk
+#   THEN            such as 'load/5 --replace load/2 warm': so many seconds into a step, or after `ended`, all get these steps and further flags
 #   KEEP            if set, the hosts' data stays in WORK, where a later run can go on from `up`
 set -euo pipefail
 (($# >= 3)) || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 1; }
@@ -129,6 +130,13 @@ for host in "${drivers[@]}"; do start "$host" & pids+=($!); done
 disown -a # so that the shell does not report those that are killed
 for host in ${MEMORY_MIB:+"${servers[@]}"}; do confine "$host" & done
 while IFS=/ read -r host step seconds; do lose "$host" "$step" "$seconds" & done < <(grep -oE '[sd][0-9]+/[^/]+/[0-9]+' <<<"${LOSE:-}")
+if [[ ${THEN:-} =~ ^([^/]+)/([0-9]+)\ (.*) ]]; then
+	reach d1 "${BASH_REMATCH[1]}" && sleep "${BASH_REMATCH[2]}"
+	while [[ ${arguments[-1]} =~ ^(measure|deal|up|load|warm|check|down)(/.)?$|^[0-9]+/ ]]; do unset 'arguments[-1]'; done
+	read -ra later <<<"${THEN#*/* }" && arguments+=("${later[@]}")
+	for host in "${servers[@]}"; do start "$host" & done
+	for host in "${drivers[@]}"; do start "$host" & pids+=($!); done
+fi
 for pid in "${pids[@]}"; do tail --pid "$pid" -s 0.2 -f /dev/null; done
 
 # The longest report is that of a driver that saw the end.

@@ -31,6 +31,7 @@ func newHostsCommand() *cobra.Command {
 
 Run it on all of them at about the same time, with the same steps and flags but for --host. The steps are:
 
+  measure                  keep each machine busy, and name those that lose most time to their hosts
   deal                     measure each machine, and lay the alliance out by their speed and disks
   up                       start the processes
   load                     load the corpus, and wait for the folds of archives with shelves
@@ -39,7 +40,8 @@ Run it on all of them at about the same time, with the same steps and flags but 
   check                    judge the samples of all trials since the last check
   down                     stop the processes
 
-Later steps can be given in a later command. Every driver keeps the files status and report in --out.`,
+Later steps can be given in a later command, and a step is tried again as load/2.
+Every driver keeps the files status and report in --out.`,
 		Example: "  tidebench hosts --dir net --hosts machines.txt --host $(hostname) --secret kelp --records 1000000000 --background \\\n" +
 			"    deal up load warm 70/field/500/90s 71/field/2000/10m 72/holdout/2000/2m check",
 		Args: cobra.MinimumNArgs(1),
@@ -55,8 +57,9 @@ Later steps can be given in a later command. Every driver keeps the files status
 	flags.IntVar(&o.Port, "port", 9990, "on which the machines reach each other, by TCP and UDP; not among those from --base-port on")
 	flags.StringVar(&o.Program, "program", "", "the tidewater to measure (default: the one beside this program)")
 	flags.BoolVar(&o.background, "background", false, "return at once, and go on with the output in the file log")
+	flags.BoolVar(&o.Replace, "replace", false, "end any earlier command on this machine, and go on from where it was; a trial is broken off")
 	flags.DurationVar(&o.Patience, "patience", 30*time.Second, "after so much silence a machine is lost; at the start, after three times as much")
-	flags.DurationVar(&o.Measure, "measure", 5*time.Second, "how long deal measures each machine")
+	flags.DurationVar(&o.Measure, "measure", 15*time.Second, "how long each machine is measured")
 	flags.DurationVar(&o.LoadLimit, "load-limit", 30*time.Minute, "go on without the archives that are not loaded by then")
 	flags.DurationVar(&o.Settle, "settle", 30*time.Second, "time no search sooner after the load, as answers may rightly lack it until then")
 	flags.DurationVar(&o.WarmLimit, "warm-limit", 3*time.Minute, "go on without the word filters that are not in use by then")

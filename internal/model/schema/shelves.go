@@ -33,4 +33,6 @@ type Shelf struct {
 	Segments  int    `json:"segments"`
 	Bytes     int64  `json:"bytes"`
 	FreeBytes int64  `json:"free_bytes"`
+	// MissedCalls counts those that failed, or that a read waited long for and then went without, since this process started.
+	MissedCalls uint64 `json:"missed_calls"`
 }

@@ -57,6 +57,9 @@ func (c *Client) peersOf(p *layout.Placement) []*peer {
 	return r.peers
 }
 
+// Missed returns how many calls to a shelf have failed, or were long overdue when their read ended.
+func (c *Client) Missed(key layout.Key) uint64 { return c.peer(key).missed.Load() }
+
 func (c *Client) peer(key layout.Key) *peer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -106,7 +109,8 @@ type peer struct {
 	lag      atomic.Int64 // as its last reply told, at laggedAt
 	laggedAt atomic.Int64
 	usual    [costs]atomic.Int64
-	lost     atomic.Int32 // how many in a thousand of its latest calls were outrun by a later one to another copy
+	lost     atomic.Int32  // how many in a thousand of its latest calls were outrun by a later one to another copy
+	missed   atomic.Uint64 // as in schema.Shelf
 
 	mu sync.Mutex
 	// told is how many deletions of each segment it is thought to have.

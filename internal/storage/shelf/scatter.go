@@ -28,6 +28,8 @@ type Patience struct {
 
 const (
 	defaultWithin = 10 * time.Second
+	// overdue is how old an open call must be at the end of its read, for its shelf to have missed it.
+	overdue = 50 * time.Millisecond
 	// One call in hedgeEvery may be a hedge, so that an overload is not made worse. Up to hedgeBurst can be saved up.
 	// Those that stand in for a silent shelf are free.
 	hedgeEvery, hedgeBurst = 20, 50
@@ -124,6 +126,9 @@ func (s *scatter) renew() { s.deadline = s.host.Now() + cmp.Or(s.Within, default
 
 func (s *scatter) close() {
 	for len(s.calls) > 0 {
+		if c := s.calls[0]; s.host.Now()-c.sentAt > overdue {
+			s.peers[c.shelf].missed.Add(1)
+		}
 		s.abandon(s.calls[0])
 	}
 	clear(s.arrived)
@@ -373,6 +378,7 @@ func (s *scatter) receive(a arrival[*call]) error {
 		}
 	}
 	s.Stats.Failures.Add(1)
+	s.peers[c.shelf].missed.Add(1)
 	for _, segment := range failed {
 		s.copies[segment].failed |= s.bit(segment, c.shelf)
 	}

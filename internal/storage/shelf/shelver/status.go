@@ -21,7 +21,8 @@ func (s *Shelver) Status() *schema.Shelves {
 	st.Shelves, st.Work, st.Problems = []schema.Shelf{}, []string{}, p.problems()
 	st.Unsketched, st.Outdated = len(p.unsketched()), p.outdatedRecords()
 	for at, known := range p.Shelves {
-		st.Shelves = append(st.Shelves, schema.Shelf{Addr: known.Addr, Site: known.Site, State: p.stateOf(at), FreeBytes: p.seen[at].room})
+		st.Shelves = append(st.Shelves, schema.Shelf{Addr: known.Addr, Site: known.Site, State: p.stateOf(at), FreeBytes: p.seen[at].room,
+			MissedCalls: s.cfg.Store.Shelves().Missed(known.Key)})
 		if p.seen[at].state == down && known.Service != layout.Retired {
 			st.Down++
 		}

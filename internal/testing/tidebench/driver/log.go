@@ -19,6 +19,7 @@ import (
 // Log is what one or more drivers saw of a run, after its warm-up.
 type Log struct {
 	Plan               Plan
+	BrokenOff          bool                 // Plan.Duration is then as long as it lasted
 	Searches           map[string][]Outcome // by kind
 	Writes             []WriteOutcome
 	Samples            []Sample
@@ -36,6 +37,7 @@ type Outcome struct {
 	Eligible, Asked   int32
 	Outranked, Probes int32
 	Missing           []uint16 // the numbers of the first mostMissing archives that it lacked
+	Reasons           []string // why it lacked the first FewMissing
 	Planner           uint16
 	Status            uint8
 	Count, Explain    bool // as the query had them; Probes is known only with Explain
@@ -154,6 +156,10 @@ func MergeSomeLogs(paths []string) (*Log, error) {
 		share := l.Plan.Share
 		if l.Plan.Share = 0; i == 0 {
 			all.Plan = l.Plan
+		}
+		if all.BrokenOff = all.BrokenOff || l.BrokenOff; all.BrokenOff {
+			all.Plan.Duration = max(all.Plan.Duration, l.Plan.Duration)
+			l.Plan.Duration = all.Plan.Duration
 		}
 		if l.Plan != all.Plan || seen[share] {
 			return nil, fmt.Errorf("%s is share %d/%d: give one log for each share of one run", path, share, l.Plan.Shares)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,7 +65,7 @@ type reader struct {
 const mostReaders = 4096
 
 // Run sends searches and writes at random moments that do not depend on the replies, and times each from the
-// moment it was due. It returns when all have come back or timed out.
+// moment it was due. It returns when all have come back or timed out. If the context ends first, it returns its error, and the log so far.
 func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
 	plan.Mix = cmp.Or(plan.Mix, d.corpus.Name)
 	m, err := mix.New(d.corpus, plan.Mix, plan.Seed)
@@ -82,8 +83,12 @@ func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
 	group.Go(func() error { return r.sendSearches(running) })
 	group.Go(func() error { return r.sendWrites(running) })
 	group.Go(func() error { return r.watchProcesses(running) })
-	if err = group.Wait(); err == nil && counts {
-		r.log.Sent = sentBetween(before, d.readSent(ctx, plan)).Times(plan.Duration.Seconds() / (plan.Warmup + plan.Duration).Seconds())
+	if err = group.Wait(); err != nil && errors.Is(err, ctx.Err()) {
+		plan.Duration = min(max(time.Since(r.from), 0).Truncate(time.Second)+time.Second, plan.Duration)
+		r.log.Plan, r.log.BrokenOff = plan, true
+	}
+	if (err == nil || r.log.BrokenOff) && counts {
+		r.log.Sent = sentBetween(before, d.readSent(context.WithoutCancel(ctx), plan)).Times(plan.Duration.Seconds() / (plan.Warmup + plan.Duration).Seconds())
 	}
 	return r.log, err
 }
@@ -177,6 +182,9 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	}
 	for _, archive := range glance.Missing[:min(len(glance.Missing), mostMissing)] {
 		outcome.Missing = append(outcome.Missing, uint16(r.numbers[archive]))
+	}
+	for _, reason := range glance.Reasons[:min(len(glance.Reasons), FewMissing)] {
+		outcome.Reasons = append(outcome.Reasons, unique.Make(reason).Value())
 	}
 	if r.Watch != nil {
 		r.Watch(glance.Status == oracle.Complete, outcome.Latency)

@@ -16,13 +16,13 @@ type Spoiled struct {
 	Missing map[string]int `json:"by_missing"` // of the searches that lacked only a few archives, each of which counts
 }
 
-// fewMissing is the most archives that a search may lack for them to be blamed, and not its planner.
-const fewMissing = 3
+// FewMissing is the most archives that a search may lack for them to be blamed, and not its planner.
+const FewMissing = 3
 
 func newSpoiled() Spoiled { return Spoiled{map[string]int{}, map[string]int{}} }
 
 func (s Spoiled) note(planner string, missing []string) {
-	if s.Planner[planner]++; len(missing) <= fewMissing {
+	if s.Planner[planner]++; len(missing) <= FewMissing {
 		for _, archive := range missing {
 			s.Missing[archive]++
 		}

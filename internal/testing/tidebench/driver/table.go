@@ -37,7 +37,12 @@ func (r *Report) findings() (text string) {
 }
 
 // String returns the report as a table for people.
-func (r *Report) String() string {
+func (r *Report) String() string { return r.table(true) }
+
+// Brief leaves out the costs of counts, and who spoiled the searches.
+func (r *Report) Brief() string { return r.table(false) }
+
+func (r *Report) table(full bool) string {
 	var text strings.Builder
 	text.WriteString(r.heading())
 	rows := "kind\tsent\tgood%\tcomplete%\tpartial%\trefused%\tfailed%\tp50 ms\tp99 ms\tmax ms\teligible\tasked\t" +
@@ -52,7 +57,9 @@ func (r *Report) String() string {
 	for _, kind := range append(slices.Sorted(maps.Keys(r.Kinds)), allKinds) {
 		rows += kind + "\t" + r.Uncounted[kind].costs() + r.Counted[kind].costs() + "\n"
 	}
-	writeTable(&text, rows)
+	if full {
+		writeTable(&text, rows)
+	}
 	fmt.Fprintf(&text, "requests a search: %.1f, and %.1f with no count\n", r.All.requests(), r.Uncounted[allKinds].requests())
 	fmt.Fprintf(&text, "%.0f asks a second; with no count %v; with one %v\n", r.All.Asked*float64(r.All.Sent)/r.Duration, r.Uncounted[allKinds].Latency, r.Counted[allKinds].Latency)
 	if len(r.SentASearch) > 0 {
@@ -75,7 +82,9 @@ func (r *Report) String() string {
 	if r.SendDelay.Max > 0 {
 		fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v\n", r.DriverCores, r.SendDelay)
 	}
-	text.WriteString(r.Spoiled.line("archive") + r.SpoiledByHost.line("host"))
+	if full {
+		text.WriteString(r.Spoiled.line("archive") + r.SpoiledByHost.line("host"))
+	}
 	troubles := byCount(r.Troubles)
 	for _, trouble := range troubles[:min(len(troubles), 8)] {
 		fmt.Fprintf(&text, "%8d x %s\n", r.Troubles[trouble], trouble)

@@ -28,6 +28,7 @@ type Glance struct {
 	Probes          int      // 0 unless the search had explain
 	Reason          string   // why it is not complete
 	Missing         []string // archives
+	Reasons         []string // one for each of those, if the engine gives any
 }
 
 // Engine is the API of a system under test. Nodes and archives go by their numbers.

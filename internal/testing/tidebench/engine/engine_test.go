@@ -47,14 +47,14 @@ func TestGlanceTakesNoBadReplyForAGoodOne(t *testing.T) {
 		reply  string
 		want   Glance
 	}{
-		{"", 200, `{"features":[],"coverage":{"status":"complete","eligible":2,"asked":2}}`, Glance{oracle.Complete, 2, 2, 0, 0, "", nil}},
-		{"", 503, `{"coverage":{"status":"refused","eligible":2,"asked":1,"missing":[{"archive":"b","reason":"busy"}]}}`, Glance{oracle.Refused, 2, 1, 0, 0, "busy", []string{"b"}}},
+		{"", 200, `{"features":[],"coverage":{"status":"complete","eligible":2,"asked":2}}`, Glance{oracle.Complete, 2, 2, 0, 0, "", nil, nil}},
+		{"", 503, `{"coverage":{"status":"refused","eligible":2,"asked":1,"missing":[{"archive":"b","reason":"busy"}]}}`, Glance{oracle.Refused, 2, 1, 0, 0, "busy", []string{"b"}, []string{"busy"}}},
 		{"", 200, `{"coverage":{"status":"refused"}}`, Glance{Reason: "the coverage says refused"}},
 		{"", 500, `{"coverage":{"status":"complete"}}`, Glance{Reason: "the coverage says complete"}},
 		{"", 400, `{"description":"no such parameter"}`, Glance{Reason: "no such parameter"}},
-		{"opensearch", 200, `{"_shards":{"successful":2}}`, Glance{oracle.Complete, 2, 2, 0, 0, "", nil}},
+		{"opensearch", 200, `{"_shards":{"successful":2}}`, Glance{oracle.Complete, 2, 2, 0, 0, "", nil, nil}},
 		{"opensearch", 200, `{"_shards":{"successful":1}}`, Glance{Reason: "a shard did not answer"}},
-		{"opensearch-index", 200, `{"_shards":{"successful":1}}`, Glance{oracle.Complete, 2, 2, 0, 0, "", nil}},
+		{"opensearch-index", 200, `{"_shards":{"successful":1}}`, Glance{oracle.Complete, 2, 2, 0, 0, "", nil, nil}},
 		{"opensearch", 429, `{"error":{"root_cause":[{"type":"rejected"}]}}`, Glance{Reason: "rejected"}},
 	} {
 		if e, _ := open(t, test.engine); !reflect.DeepEqual(e.Glance(test.status, []byte(test.reply)), test.want) {

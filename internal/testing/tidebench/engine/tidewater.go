@@ -59,8 +59,8 @@ func (*tidewater) Glance(status int, reply []byte) Glance {
 		return Glance{Reason: "the coverage says " + g.Status}
 	}
 	if g.Status != oracle.Complete {
-		for _, archive := range gjson.GetBytes(coverage, "missing.#.archive").Array() {
-			g.Missing = append(g.Missing, archive.Str)
+		for _, missing := range gjson.GetBytes(coverage, "missing").Array() {
+			g.Missing, g.Reasons = append(g.Missing, missing.Get("archive").Str), append(g.Reasons, missing.Get("reason").Str)
 		}
 		if g.Reason = gjson.GetBytes(coverage, "missing.0.reason").Str; g.Reason == "" {
 			g.Reason = gjson.GetBytes(reply, "description").Str

@@ -4,25 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"sync/atomic"
-	"syscall"
-	"time"
-
-	"golang.org/x/sync/errgroup"
+	"strings"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/local/cluster"
-	"tidewater/internal/local/corpus"
 	"tidewater/internal/node/config"
 	"tidewater/internal/testing/tidebench/hosts"
-	"tidewater/internal/testing/tidebench/sorted"
 )
 
 // A layout is a new cluster's folder, and what each machine was dealt.
@@ -33,91 +25,24 @@ type layout struct {
 }
 
 // deal measures every machine. The chair then lays the alliance out on those that are there, and each keeps its own folders.
-func (m *machine) deal(ctx context.Context) error {
-	began, err := m.begin(ctx, "deal", nil)
-	if err != nil {
+func (m *machine) deal(ctx context.Context, step string) error {
+	if dealt := m.marks.latest("deal", ends); dealt != nil && dealt.Layout != nil && dealt.Name != step+ends {
+		return fmt.Errorf("%s: the alliance is dealt already", step)
+	}
+	if err := m.measure(ctx, step, m.layOut); err != nil {
 		return err
 	}
-	at := meeting{deadline: began.At.Add(m.Measure + 2*m.Patience), decide: func(ended *mark, all []seen) error { return m.layOut(began, ended, all) }}
-	ended, err := m.end(ctx, "deal", at, func(context.Context, func(bool)) error {
-		if m.isDriver() {
-			return nil
-		}
-		disks, err := m.measureDisks()
-		if err != nil {
-			return err
-		}
-		speed, err := measureSpeed(m.Alliance.Corpus.Name, m.Measure)
-		m.update(func(own *report) { own.Speed, own.Disks = speed, disks })
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return m.unpack(ctx, ended.Layout)
+	return m.unpack(ctx, m.layout())
 }
 
-// spareBytes of each disk are not dealt. They are for logs, and for the writes of trials.
-const spareBytes = 400e6
+// layout returns what was dealt.
+func (m *machine) layout() *layout { return m.marks.latest("deal", ends).Layout }
 
-func (m *machine) dirs() []string { return append([]string{m.Dir}, m.SpareDirs...) }
-
-// measureDisks returns the bytes that may be dealt in each folder. Those on one file system share its room.
-func (m *machine) measureDisks() (disks []int64, _ error) {
-	taken, most := map[any]int64{}, m.Hosts[m.self].Disks
-	for i, dir := range m.dirs() {
-		var stat syscall.Stat_t
-		if err := errors.Join(os.MkdirAll(dir, 0o750), syscall.Stat(dir, &stat)); err != nil {
-			return nil, err
-		}
-		room := max(vfs.OS(dir).Room()-spareBytes-taken[stat.Dev], 0)
-		if i < len(most) {
-			room = min(room, most[i])
-		}
-		disks, taken[stat.Dev] = append(disks, room), taken[stat.Dev]+room
-	}
-	return disks, nil
-}
-
-// measureSpeed returns how many records all cores make into small segments in a second. They are the same on every machine.
-func measureSpeed(name string, duration time.Duration) (float64, error) {
-	records := max(int(20_000*duration.Seconds()), 1000) // as many as time allows, since larger segments cost less a record
-	c, err := corpus.New(corpus.Spec{Name: name, Seed: 1, Archives: 1, Records: int64(records)})
+func (m *machine) layOut(_, ended *mark, all []seen) error {
+	found := m.measured(ended, all)
+	deal, err := m.Alliance.Deal(found)
 	if err != nil {
-		return 0, err
-	}
-	piece := make([]uint32, records)
-	for i := range piece {
-		piece[i] = uint32(i)
-	}
-	var builders errgroup.Group
-	var speed atomic.Int64
-	began := time.Now()
-	for range runtime.GOMAXPROCS(0) {
-		builders.Go(func() (err error) {
-			built := 0
-			for ; err == nil && (built == 0 || time.Since(began) < duration); built += records {
-				err = sorted.Share{Corpus: c}.WritePiece(io.Discard, piece)
-			}
-			speed.Add(int64(float64(built) / time.Since(began).Seconds()))
-			return err
-		})
-	}
-	err = builders.Wait()
-	return float64(speed.Load()), err
-}
-
-func (m *machine) layOut(began, ended *mark, all []seen) error {
-	var servers []hosts.Host
-	var speeds []float64
-	for i, h := range m.Hosts {
-		if s := all[i]; s.At == ended.Name && s.Speed > 0 && !slices.Contains(ended.Lost, h.Name) {
-			h.Speed, h.Disks = s.Speed, s.Disks
-			servers, speeds = append(servers, h), append(speeds, 1e6*float64(h.Cores)/s.Speed)
-		}
-	}
-	deal, err := m.Alliance.Deal(servers)
-	if err != nil {
+		ended.Text = m.speeds(ended, found)
 		return err
 	}
 	dir, err := os.MkdirTemp(m.Dir, "layout-")
@@ -133,9 +58,15 @@ func (m *machine) layOut(began, ended *mark, all []seen) error {
 	for _, l := range deal.Loads {
 		ended.Layout.Loads[l.Name] = l
 	}
-	slices.Sort(speeds)
-	ended.Text = fmt.Sprintf("deal: %.0f s. A core built a record in %.1f µs on the fastest machine, %.1f on the median and %.1f on the slowest\n%v",
-		time.Since(began.At).Seconds(), speeds[0], speeds[len(speeds)/2], speeds[len(speeds)-1], deal)
+	for _, h := range m.Hosts {
+		if _, dealt := ended.Layout.Loads[h.Name]; !dealt && !h.Driver {
+			ended.Spares = append(ended.Spares, h.Name)
+		}
+	}
+	slices.Sort(ended.Spares)
+	if ended.Text = m.speeds(ended, found) + deal.String(); ended.Spares != nil {
+		ended.Text += fmt.Sprintf("LEFT OUT, and may be given back: %s\n", strings.Join(ended.Spares, " "))
+	}
 	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && (entry.Name() != config.RosterFile || name == config.RosterFile) {
 			ended.Layout.Files[name], err = os.ReadFile(filepath.Join(dir, name))
@@ -191,8 +122,8 @@ func (m *machine) unpack(ctx context.Context, l *layout) error {
 		if err := write(filepath.Join(node.Dir, config.RosterFile), l.Files[config.RosterFile]); err != nil {
 			return err
 		}
-		// A machine that replaces one lost in the load has its archives begin again, but for those that a mirror refills.
-		if m.marks.named("load begins") != nil && m.marks.named("load ends") == nil && node.MirrorDir == "" {
+		// A machine that replaces one lost before any trial has its archives begin again, but for those that a mirror refills.
+		if m.marks.latest("load", begins) != nil && m.trials(begins) == nil && node.MirrorDir == "" {
 			m.note(m.tidewater(ctx, "accept-loss", "--dir", filepath.Join(m.Dir, node.Dir)))
 		}
 	}

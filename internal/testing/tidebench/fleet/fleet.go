@@ -36,6 +36,9 @@ type Config struct {
 	Program   string   // tidewater
 	Alliance  hosts.Alliance
 
+	// Replace ends any earlier run on this machine, in place of waiting for it.
+	Replace bool
+
 	Patience  time.Duration // after so much silence a machine is lost
 	Measure   time.Duration // how long each machine's speed is measured
 	LoadLimit time.Duration
@@ -56,21 +59,26 @@ var errNoDriver = errors.New("no driver answers")
 type machine struct {
 	Config
 	*roll
-	log       *slog.Logger
-	processes atomic.Pointer[processes]
-	loader    atomic.Pointer[load.Loader]
-	scan      atomic.Pointer[scan]
-	pairs     *pairs
-	saving    sync.Mutex // guards files that several goroutines write, and published
-	published int        // marks
-	after     uint64     // the seed of the last trial, which tells a step from its repeats
+	log        *slog.Logger
+	processes  atomic.Pointer[processes]
+	loader     atomic.Pointer[load.Loader]
+	scan       atomic.Pointer[scan]
+	pairs      *pairs
+	offering   sync.Mutex // is held until a trial has saved its log, even if it is broken off
+	earlierCPU float64    // seconds of the earlier runs here
+	saving     sync.Mutex // guards files that several goroutines write, and published
+	published  int        // marks
+	after      uint64     // the seed of the last trial, which tells a step from its repeats
 }
 
 // facts are the parts of a report that some step needs.
 type facts struct {
 	Speed      float64   `json:",omitempty"` // records that it builds in a second
+	Stolen     float64   `json:",omitempty"` // the share of its time meanwhile; both are means of its measurements
+	Measured   int       `json:",omitempty"`
 	Disks      []int64   `json:",omitempty"` // bytes that were free on each, before the deal
 	Free       int64     `json:",omitempty"` // the fewest that were on any, in the load
+	Filled     bool      `json:",omitempty"` // it has taken part in a load
 	Records    int64     `json:",omitempty"` // that it has loaded
 	Built      time.Time `json:",omitzero"`  // when it had loaded all
 	Whole      []int     `json:",omitempty"` // its archives that have all their records
@@ -112,6 +120,9 @@ func Run(ctx context.Context, cfg Config, steps []Step, log *slog.Logger) error 
 		log.Info("waiting for the port, which an earlier run may have", "port", cfg.Port)
 	}
 	for errors.Is(err, syscall.EADDRINUSE) && clock.Sleep(ctx, time.Second/4) {
+		if cfg.Replace {
+			_, _ = calls.get(ctx, time.Second, cfg.Host, "/yield") // it is asked again until the port is free
+		}
 		listener, err = net.Listen("tcp", calls.address(cfg.Host))
 	}
 	if err != nil {
@@ -128,20 +139,30 @@ func Run(ctx context.Context, cfg Config, steps []Step, log *slog.Logger) error 
 	if m.pairs, err = warmPairs(ctx, calls, cfg.Hosts, self); err != nil {
 		return err
 	}
-	defer m.pairs.close()
+	m.note(m.restoreCounts())
 	mux := http.NewServeMux()
+	m.handle(mux, "/yield", func(*http.Request, []byte) ([]byte, error) {
+		cancel()
+		return nil, nil
+	})
 	m.handle(mux, "/hand/{archive}/{slice}/{piece}", m.serveHand)
 	m.handle(mux, "/pass", m.servePass)
 	m.handle(mux, "/scan", m.serveScan)
 	m.handle(mux, "/state/{archive}", m.serveState)
+	m.handle(mux, "/missed/{seed}", m.serveMissed)
 	m.read()
 	m.serve(ctx, mux, func(name string) ([]byte, error) { return os.ReadFile(filepath.Join(files, filepath.Base(name))) })
 	server := &http.Server{Handler: mux}
 	defer server.Close()
+	defer m.pairs.close()                      // first, since the next run waits only for the server's port
 	go func() { _ = server.Serve(listener) }() // until it is closed
 	go m.watch(ctx)
 	err = m.run(ctx, steps)
 	m.leave(ctx)
+	cancel()
+	m.offering.Lock()
+	defer m.offering.Unlock()
+	m.note(m.saveCounts())
 	m.update(func(own *report) {
 		if own.Step, own.Doing = "ended", "done"; err != nil {
 			own.Doing = err.Error()
@@ -200,7 +221,7 @@ func (m *machine) end(ctx context.Context, step string, at meeting, work func(ct
 }
 
 // simple is a step whose report says how long the machines took, and whatever more adds, unless that is nil.
-func (m *machine) simple(ctx context.Context, step string, limit time.Duration, work func(context.Context) error, more func([]seen) string) error {
+func (m *machine) simple(ctx context.Context, step string, limit time.Duration, work func(context.Context, func(bool)) error, more func([]seen) string) error {
 	began, err := m.begin(ctx, step, nil)
 	if err != nil {
 		return err
@@ -217,6 +238,6 @@ func (m *machine) simple(ctx context.Context, step string, limit time.Duration, 
 			ended.Text += more(all)
 		}
 		return nil
-	}}, func(ctx context.Context, _ func(bool)) error { return work(ctx) })
+	}}, work)
 	return err
 }

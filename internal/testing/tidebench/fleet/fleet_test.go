@@ -16,7 +16,7 @@ func TestBadStepsAreRefused(t *testing.T) {
 	if steps, err := ParseSteps([]string{"up", "7/field:9,rare/20.5/2m"}); err != nil || steps[1] != (Step{"trial 7", 7, "field:9,rare", 20.5, 2 * time.Minute}) {
 		t.Error(steps, err)
 	}
-	for _, line := range []string{"run", "7/field/20", "0/field/20/2m", "7/fjord/20/2m", "7/field/NaN/2m", "7/field/20/2", "7/field/20/2m/1", "7/field/1/1s 7/rare/1/1s"} {
+	for _, line := range []string{"run", "load/1", "load/x", "load/02", "7/field/20", "0/field/20/2m", "7/fjord/20/2m", "7/field/NaN/2m", "7/field/20/2", "7/field/20/2m/1", "7/field/1/1s 7/rare/1/1s"} {
 		if _, err := ParseSteps(strings.Fields(line)); err == nil {
 			t.Errorf("%q was taken", line)
 		}
@@ -61,12 +61,12 @@ func TestAPhaseGivesItsTailAndTheTimeUntilThen(t *testing.T) {
 		done := began.At.Add(time.Duration(work) * time.Second)
 		list = append(list, hosts.Host{Name: string(rune('a' + i))})
 		all = append(all, seen{report: report{At: ended.Name, Since: done}, history: []moment{
-			{at: began.At}, {done, gauge.Reading{gauge.Programs: work}}, {ended.At.Add(time.Second), gauge.Reading{gauge.Programs: work, gauge.Idle: 101 - work}},
+			{At: began.At}, {done, gauge.Reading{gauge.Programs: work}}, {ended.At.Add(time.Second), gauge.Reading{gauge.Programs: work, gauge.Idle: 101 - work}},
 		}})
 	}
 	times := timesOf(list, began, ended, all)
 	got := strings.Join(strings.Fields(times.phases(phase{"done", times.ready})+times.last(nil)), " ")
-	if want := "done 50 90 100 60 0 0 0 40 0 0 0 0 j took 100 s"; !strings.Contains(got, want) {
+	if want := "done 50 90 100 60 0 0 0 40 0 0 0 0 0.0 0.0 j took 100 s"; !strings.Contains(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

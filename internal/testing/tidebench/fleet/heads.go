@@ -66,7 +66,7 @@ func (m *machine) noteHead(s load.State) {
 func (m *machine) headsTable(all []seen) string {
 	const most = 3
 	heads := slices.DeleteFunc(slices.Clone(all), func(s seen) bool { return s.Head.Shelves == 0 })
-	began := m.marks.named("load begins")
+	began := m.marks.named("load" + begins)
 	if len(heads) == 0 || began == nil {
 		return ""
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -23,13 +24,13 @@ import (
 )
 
 // load ends when every archive is ready or can get no further, or at its limit.
-func (m *machine) load(ctx context.Context) error {
-	began, err := m.begin(ctx, "load", nil)
+func (m *machine) load(ctx context.Context, step string) error {
+	began, err := m.begin(ctx, step, m.planLoad)
 	if err != nil {
 		return err
 	}
 	at := meeting{deadline: began.At.Add(m.LoadLimit), decide: func(ended *mark, all []seen) error {
-		for archive := range m.cluster().Nodes {
+		for _, archive := range began.Loading {
 			if !slices.ContainsFunc(all, func(s seen) bool { return slices.Contains(s.Whole, archive) }) {
 				ended.Unloaded = append(ended.Unloaded, archive)
 			}
@@ -37,7 +38,7 @@ func (m *machine) load(ctx context.Context) error {
 		ended.Text = m.loadTable(ctx, began, ended, all)
 		return nil
 	}}
-	ended, err := m.end(ctx, "load", at, m.fill)
+	ended, err := m.end(ctx, step, at, func(ctx context.Context, ready func(bool)) error { return m.fill(ctx, began.Loading, ready) })
 	if err != nil {
 		return err
 	}
@@ -46,8 +47,30 @@ func (m *machine) load(ctx context.Context) error {
 	return m.cluster().SetLoaded(m.Alliance.Corpus, testbed.Load{Loaded: ended.At, Unloaded: ended.Unloaded})
 }
 
-// fill loads this machine's share. Until the step ends it then builds its part of any shelf that is lost.
-func (m *machine) fill(ctx context.Context, ready func(bool)) error {
+// planLoad chooses the archives. A further try has those that the last left unloaded, and those that had anything on a machine
+// which is lost, or is new and empty.
+func (m *machine) planLoad(began *mark, all []seen) error {
+	if m.trials(begins) != nil {
+		return errors.New("a load would undo the writes of the trials")
+	}
+	last, suspect := m.marks.latest("load", ends), slices.Clone(began.Lost)
+	for i, h := range m.Hosts {
+		if !all[i].Filled {
+			suspect = append(suspect, h.Name)
+		}
+	}
+	isSuspect := func(n testbed.Node) bool { return slices.Contains(suspect, n.Host()) }
+	for archive, n := range m.cluster().Nodes {
+		if last == nil || slices.Contains(last.Unloaded, archive) || isSuspect(n) && n.MirrorURL == "" || slices.ContainsFunc(n.Shelves, isSuspect) {
+			began.Loading = append(began.Loading, archive)
+		}
+	}
+	return nil
+}
+
+// fill loads this machine's share of some archives. Until the step ends it then builds its part of any shelf that is lost.
+func (m *machine) fill(ctx context.Context, archives []int, ready func(bool)) error {
+	m.update(func(own *report) { own.Filled, own.Records, own.Built, own.Whole = true, 0, time.Time{}, nil })
 	p := m.processes.Load()
 	if len(p.dirs) == 0 {
 		return nil
@@ -61,7 +84,8 @@ func (m *machine) fill(ctx context.Context, ready func(bool)) error {
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(all/5*2))))
 	}
 	options := load.Defaults()
-	dealt := m.marks.named("deal ends").Layout
+	dealt := m.layout()
+	options.Skips = func(archive int) bool { return !slices.Contains(archives, archive) }
 	options.Host, options.Peers, options.Reserves, options.Disks = m.Host, m, dealt.Loads[m.Host].Reserves, dealt.Disks
 	options.Progress = func(records int) { m.update(func(own *report) { own.Records += int64(records) }) }
 	loader, err := load.New(ctx, p.cluster, c, options)
@@ -160,7 +184,7 @@ func (m *machine) serveHand(r *http.Request, _ []byte) ([]byte, error) {
 }
 
 func (m *machine) loadTable(ctx context.Context, began, ended *mark, all []seen) string {
-	t, loads, records := m.timesOf(began, ended, all), m.marks.named("deal ends").Layout.Loads, float64(m.Alliance.Corpus.Records)
+	t, loads, records := m.timesOf(began, ended, all), m.layout().Loads, float64(m.Alliance.Corpus.Records)
 	var speed, cores, work float64
 	var disk diskUse
 	var peaks, foreseen int64

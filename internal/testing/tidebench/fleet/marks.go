@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ type mark struct {
 	Failed string // why the run cannot go on
 
 	Layout   *layout
+	Spares   []string // sorted; every later mark has them too
+	Loading  []int    // archives
 	Unloaded []int
 	Trial    *trial
 	Check    *questions
@@ -109,6 +112,18 @@ func (all *marks) named(name string) *mark {
 	}
 	return nil
 }
+
+// latest returns the last mark with an ending of any try at a step, or nil.
+func (all *marks) latest(step, ending string) *mark {
+	for _, m := range slices.Backward(all.all()) {
+		if name, ok := strings.CutSuffix(m.Name, ending); ok && kindOf(name) == step {
+			return m
+		}
+	}
+	return nil
+}
+
+func (all *marks) spares() []string { return all.last().Spares }
 
 // encode returns a value of this package in gob encoding, compressed by gzip, which also checks it.
 func encode(value any) []byte {

@@ -62,7 +62,7 @@ func (m *machine) tidewater(ctx context.Context, args ...string) error {
 }
 
 func (m *machine) up(ctx context.Context, step string) error {
-	if err := m.simple(ctx, step, upLimit, func(ctx context.Context) error { return m.start(ctx, 2*m.Patience) }, nil); err != nil {
+	if err := m.simple(ctx, step, upLimit, func(ctx context.Context, _ func(bool)) error { return m.start(ctx, 2*m.Patience) }, nil); err != nil {
 		return err
 	}
 	m.revive(ctx) // for a machine that rejoins
@@ -104,7 +104,7 @@ func (m *machine) watch(ctx context.Context) {
 func (m *machine) read() {
 	reading := gauge.Read()
 	own, _ := testbed.ReadUsage("self")
-	reading[gauge.Own] = own.CPUSeconds
+	reading[gauge.Own] = m.earlierCPU + own.CPUSeconds
 	if p := m.processes.Load(); p != nil {
 		for _, dir := range p.dirs {
 			pid, _ := config.Running(dir)

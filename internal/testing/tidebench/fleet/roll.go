@@ -69,7 +69,7 @@ type seen struct {
 }
 
 type moment struct {
-	at time.Time
+	At time.Time
 	gauge.Reading
 }
 
@@ -137,15 +137,24 @@ func (r *roll) Lost() []string {
 
 // isLost is a driver's own opinion. One that has been cut off, or has stood still, first gives all machines time to report.
 func (r *roll) isLost(host int) bool {
+	if r.isSpare(host) {
+		return true
+	}
 	if time.Since(r.woke) < r.patience/2 && !slices.Contains(r.marks.last().Lost, r.hosts[host].Name) {
 		return false
 	}
 	return r.isSilent(host, r.seen[host].heard)
 }
 
+// isSpare reports whether the deal has left a machine out. Nobody waits for it, or misses it.
+func (r *roll) isSpare(host int) bool {
+	_, spare := slices.BinarySearch(r.marks.spares(), r.hosts[host].Name)
+	return spare
+}
+
 func (r *roll) unheard() (lost []string) {
 	for i := range r.seen {
-		if r.isLost(i) {
+		if r.isLost(i) && !r.isSpare(i) {
 			lost = append(lost, r.hosts[i].Name)
 		}
 	}
@@ -187,7 +196,7 @@ func (r *roll) hear(ctx context.Context, rep report) answer {
 	}
 	s := &r.seen[rep.Host]
 	s.report, s.heard, r.known = rep, time.Now(), max(r.known, rep.Marks)
-	if n := len(s.history); n == 0 || rep.Moment.After(s.history[n-1].at) {
+	if n := len(s.history); n == 0 || rep.Moment.After(s.history[n-1].At) {
 		s.history = append(s.history, moment{rep.Moment, rep.Gauge})
 	}
 	a := answer{r.marks.count(), r.self, r.unheard()}
@@ -246,7 +255,7 @@ func (r *roll) await(ctx context.Context, at meeting) (*mark, error) {
 		case chair < 0 && time.Since(orphaned) > 3*r.patience:
 			return nil, errNoDriver
 		case all != nil:
-			m = &mark{Name: at.name, By: r.self, At: time.Now(), Lost: lost}
+			m = &mark{Name: at.name, By: r.self, At: time.Now(), Lost: lost, Spares: r.marks.spares()}
 			if at.decide != nil {
 				if err := at.decide(m, all); err != nil {
 					m.Failed = err.Error()
@@ -279,10 +288,20 @@ func (r *roll) due(at meeting) (all []seen, lost []string) {
 	if at.over != nil {
 		ready = at.over()
 	}
-	if 2*followers <= len(r.hosts) || !ready && time.Now().Before(at.deadline) {
+	if 2*followers <= len(r.hosts)-len(r.marks.spares()) || !ready && time.Now().Before(at.deadline) {
 		return nil, nil
 	}
 	return slices.Clone(r.seen), r.unheard()
+}
+
+// driversAreAt reports whether all that are not lost are ready for a mark. It is for meeting.over.
+func (r *roll) driversAreAt(name string) bool {
+	for driver := range r.links {
+		if !r.isLost(driver) && r.seen[driver].At != name {
+			return false
+		}
+	}
+	return true
 }
 
 // leave waits until no machine needs this one for the last mark.

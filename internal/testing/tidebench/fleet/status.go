@@ -64,7 +64,7 @@ func (m *machine) overview() string {
 	var records int64
 	for i, h := range m.Hosts {
 		s := &m.seen[i]
-		if records += s.Records; slices.Contains(lost, h.Name) {
+		if records += s.Records; slices.Contains(lost, h.Name) || m.isSpare(i) {
 			continue
 		}
 		what := s.Step + ": " + s.Doing
@@ -84,8 +84,8 @@ func (m *machine) overview() string {
 	for _, what := range slices.Sorted(maps.Keys(doing)) {
 		fmt.Fprintf(&text, "%5d x %s, such as %s\n", len(doing[what]), what, strings.Join(doing[what][:min(len(doing[what]), 3)], ", "))
 	}
-	used := timesOf(m.Hosts, last, &mark{Lost: lost}, m.seen).between(time.Now().Add(-lately), time.Now())
-	if m.own.Step == "load" {
+	used := m.timesOf(last, &mark{Lost: lost}, m.seen).between(time.Now().Add(-lately), time.Now())
+	if kindOf(m.own.Step) == "load" {
 		fmt.Fprintf(&text, "%.1f%% of the records are loaded. ", 100*float64(records)/float64(m.Alliance.Corpus.Records))
 	}
 	fmt.Fprintf(&text, "Each machine hears %d or more. Lately", pairs)

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,12 +22,20 @@ type Step struct {
 	Duration time.Duration
 }
 
-var stepNames = []string{"deal", "up", "load", "warm", "check", "down"}
+var stepNames = []string{"measure", "deal", "up", "load", "warm", "check", "down"}
 
-// ParseSteps reads words, and trials as SEED/MIX/RATE/DURATION.
+// kindOf returns a step's name without the number of its try.
+func kindOf(step string) string {
+	kind, _, _ := strings.Cut(step, "/")
+	return kind
+}
+
+var laterTry = regexp.MustCompile(`^[a-z]+/[2-9]$`)
+
+// ParseSteps reads words, further tries as in load/2, and trials as SEED/MIX/RATE/DURATION.
 func ParseSteps(words []string) (steps []Step, _ error) {
 	for _, word := range words {
-		if slices.Contains(stepNames, word) {
+		if slices.Contains(stepNames, word) || slices.Contains(stepNames, kindOf(word)) && laterTry.MatchString(word) {
 			steps = append(steps, Step{Name: word})
 			continue
 		}
@@ -35,7 +44,7 @@ func ParseSteps(words []string) (steps []Step, _ error) {
 		rate, _ := strconv.ParseFloat(parts[2], 64)
 		duration, _ := time.ParseDuration(parts[3])
 		if strings.Count(word, "/") != 3 || seed == 0 || !(rate > 0 && rate <= 1e6) || duration < time.Second {
-			return nil, fmt.Errorf("%q is no step: give %s, or a trial as SEED/MIX/RATE/DURATION, such as 71/field/2000/10m", word, strings.Join(stepNames, ", "))
+			return nil, fmt.Errorf("%q is no step: give %s, a further try such as load/2, or a trial as SEED/MIX/RATE/DURATION, such as 71/field/2000/10m", word, strings.Join(stepNames, ", "))
 		}
 		for part := range strings.SplitSeq(parts[1], ",") {
 			if name, _, _ := strings.Cut(part, ":"); !slices.Contains(mix.Names(), name) {
@@ -52,6 +61,11 @@ func ParseSteps(words []string) (steps []Step, _ error) {
 
 // run passes quickly through the steps that have ended, so a machine that starts again with the same ones rejoins the others.
 func (m *machine) run(ctx context.Context, steps []Step) error {
+	for _, t := range m.trials(begins) { // one that was broken off is summed up first
+		if name := fmt.Sprint("trial ", t.Plan.Seed); m.marks.named(name+ends) == nil && !slices.ContainsFunc(steps, func(s Step) bool { return s.Name == name }) {
+			steps = slices.Insert(slices.Clone(steps), 0, Step{Name: name, Seed: t.Plan.Seed})
+		}
+	}
 	for _, t := range m.trials(ends) {
 		if slices.ContainsFunc(steps, func(s Step) bool { return s.Seed == t.Plan.Seed }) {
 			break
@@ -60,7 +74,11 @@ func (m *machine) run(ctx context.Context, steps []Step) error {
 	}
 	var wrong error
 	for _, s := range steps {
-		if s.Name != "deal" {
+		if m.isSpare(m.self) {
+			m.log.Info("this machine is a spare, and may be given back")
+			break
+		}
+		if kind := kindOf(s.Name); kind != "measure" && kind != "deal" {
 			if err := m.findProcesses(); err != nil {
 				return fmt.Errorf("%s needs the step deal before it: %w", s.Name, err)
 			}
@@ -80,19 +98,24 @@ func (m *machine) take(ctx context.Context, s Step) error {
 	if m.after != 0 {
 		again = fmt.Sprint(s.Name, " after trial ", m.after)
 	}
-	switch s.Name {
+	switch kindOf(s.Name) {
+	case "measure":
+		return m.measure(ctx, s.Name, func(_, ended *mark, all []seen) error {
+			ended.Text = m.speeds(ended, m.measured(ended, all))
+			return nil
+		})
 	case "deal":
-		return m.deal(ctx)
+		return m.deal(ctx, s.Name)
 	case "up":
 		return m.up(ctx, again)
 	case "load":
-		return m.load(ctx)
+		return m.load(ctx, s.Name)
 	case "warm":
 		return m.simple(ctx, again, m.WarmLimit, m.warm, func(all []seen) string { return m.unfiltered(ctx, all) })
 	case "check":
 		return m.check(ctx, again)
 	case "down":
-		return m.simple(ctx, again, time.Minute, m.down, nil)
+		return m.simple(ctx, again, time.Minute, func(ctx context.Context, _ func(bool)) error { return m.down(ctx) }, nil)
 	}
 	m.after = s.Seed
 	return m.trial(ctx, s)

@@ -29,13 +29,13 @@ type server struct {
 }
 
 func (m *machine) timesOf(began, ended *mark, all []seen) *times {
-	return timesOf(m.Hosts, began, ended, all)
+	return timesOf(m.Hosts, began, ended, all, m.marks.spares()...)
 }
 
-func timesOf(list []hosts.Host, began, ended *mark, all []seen) *times {
+func timesOf(list []hosts.Host, began, ended *mark, all []seen, spares ...string) *times {
 	t := &times{began: began, ended: ended}
 	for i, h := range list {
-		if !h.Driver && len(all[i].history) > 0 && !slices.Contains(ended.Lost, h.Name) {
+		if !h.Driver && len(all[i].history) > 0 && !slices.Contains(ended.Lost, h.Name) && !slices.Contains(spares, h.Name) {
 			t.servers = append(t.servers, server{h.Name, h.Cores, all[i]})
 		}
 	}
@@ -45,12 +45,12 @@ func timesOf(list []hosts.Host, began, ended *mark, all []seen) *times {
 // reading returns a machine's counters at some time, on a line between its two nearest reports.
 func (s *seen) reading(at time.Time) gauge.Reading {
 	h := s.history
-	next := sort.Search(len(h), func(i int) bool { return h[i].at.After(at) })
+	next := sort.Search(len(h), func(i int) bool { return h[i].At.After(at) })
 	if next == 0 || next == len(h) {
 		return h[max(next-1, 0)].Reading
 	}
 	a, b := h[next-1], h[next]
-	return a.Plus(float64(at.Sub(a.at))/float64(b.at.Sub(a.at)), b.Plus(-1, a.Reading))
+	return a.Plus(float64(at.Sub(a.At))/float64(b.At.Sub(a.At)), b.Plus(-1, a.Reading))
 }
 
 // between returns what the counters gained. One that began again, with its machine, gains nothing.
@@ -113,7 +113,7 @@ func (t *times) phases(all ...phase) string {
 	return align(rows)
 }
 
-var usageHeads = strings.Join(gauge.Shares[:], "%\t") + "%\treads/s\tMB/s written\tMbit/s\t"
+var usageHeads = strings.Join(gauge.Shares[:], "%\t") + "%\treads/s\tMB/s written\tMbit/s\tkpackets/s in\tout\t"
 
 // usage gives the columns of usageHeads, for so much time of single machines.
 func usage(r gauge.Reading, in time.Duration) (text string) {
@@ -121,7 +121,8 @@ func usage(r gauge.Reading, in time.Duration) (text string) {
 		text += fmt.Sprintf("%.0f\t", r.Percent(counter))
 	}
 	seconds := max(in.Seconds(), 1e-3)
-	return text + fmt.Sprintf("%.0f\t%.0f\t%.0f\t", r[gauge.Reads]/seconds, r[gauge.BytesWritten]/1e6/seconds, 8*r[gauge.BytesSent]/1e6/seconds)
+	return text + fmt.Sprintf("%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t", r[gauge.Reads]/seconds, r[gauge.BytesWritten]/1e6/seconds, 8*r[gauge.BytesSent]/1e6/seconds,
+		r[gauge.PacketsReceived]/1e3/seconds, r[gauge.PacketsSent]/1e3/seconds)
 }
 
 // last says why the last servers were last.

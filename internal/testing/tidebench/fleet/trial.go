@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/testing/tidebench/driver"
 	"tidewater/internal/testing/tidebench/gauge"
-	"tidewater/internal/testing/tidebench/hosts"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
@@ -53,7 +51,7 @@ func (m *machine) trial(ctx context.Context, s Step) error {
 		return err
 	}
 	t := began.Trial
-	at := meeting{deadline: t.from().Add(t.Plan.Duration + time.Minute + m.Patience), decide: func(ended *mark, all []seen) error {
+	at := meeting{deadline: t.from().Add(t.Plan.Duration + time.Minute + m.Patience), over: func() bool { return m.driversAreAt(s.Name + ends) }, decide: func(ended *mark, all []seen) error {
 		ended.Trial = &trial{t.Plan, t.Drivers, map[string]int32{}}
 		for i, h := range m.Hosts {
 			// A machine that fell silent too late to count as lost has spoiled searches all the same.
@@ -74,7 +72,7 @@ func (m *machine) trial(ctx context.Context, s Step) error {
 }
 
 func (m *machine) planTrial(s Step, began *mark, all []seen) error {
-	loaded := m.marks.named("load ends")
+	loaded := m.marks.latest("load", ends)
 	if loaded == nil {
 		return errors.New("the step load must come first")
 	}
@@ -105,11 +103,15 @@ func (m *machine) near(drivers []string) (servers []string) {
 	return servers
 }
 
-// offer is a driver's part of a trial. A server only stays until the end.
+// offer is a driver's part of a trial. A server only notes how its shelves stand before it.
 func (m *machine) offer(ctx context.Context, t *trial) (err error) {
+	m.offering.Lock()
+	defer m.offering.Unlock()
 	plan, c := t.Plan, m.cluster()
 	if plan.Share = slices.Index(t.Drivers, m.Host); plan.Share < 0 {
-		clock.Sleep(ctx, time.Until(t.from().Add(plan.Duration)))
+		return m.noteMissed(ctx, t)
+	}
+	if _, err := os.Stat(c.Path(t.logOf(plan.Share))); err == nil { // an earlier command's
 		return nil
 	}
 	if time.Now().After(t.from().Add(time.Second)) {
@@ -153,9 +155,10 @@ func (m *machine) offer(ctx context.Context, t *trial) (err error) {
 	}()
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	log, err := d.Run(ctx, plan)
-	if err != nil {
+	if log == nil || err != nil && !log.BrokenOff {
 		return err
 	}
+	defer clock.Sleep(ctx, m.beat()) // for the servers' last readings
 	return log.Save(c.Path(t.logOf(plan.Share)))
 }
 
@@ -226,7 +229,7 @@ func (m *machine) assess(t *trial, log *driver.Log, whole bool, judged []driver.
 	standard := m.Standard
 	standard.Lost = t.Lost
 	r, err := driver.AssessJudged(m.cluster(), log, judged, standard)
-	if err == nil && !whole {
+	if err == nil && (!whole || log.BrokenOff) {
 		r.Passed = false
 	}
 	return r, err
@@ -242,7 +245,7 @@ func (m *machine) trialTable(ctx context.Context, began, ended *mark, all []seen
 	if err != nil {
 		return t.heading(err.Error())
 	}
-	from, to := trial.from(), trial.from().Add(trial.Plan.Duration)
+	from, to := trial.from(), trial.from().Add(log.Plan.Duration)
 	used, searches := t.between(from, to), float64(max(r.All.Sent, 1))
 	var text strings.Builder
 	text.WriteString(t.heading(fmt.Sprintf("A search with its writes took %.1f ms of CPU and %.0f reads, so the limit of these cores is %.0f a second",
@@ -250,29 +253,17 @@ func (m *machine) trialTable(ctx context.Context, began, ended *mark, all []seen
 	if !whole {
 		text.WriteString("A DRIVER WAS LOST. Its searches are not counted, and from then on they were not sent\n")
 	}
-	fmt.Fprintf(&text, "Before the check: %v", r)
+	if log.BrokenOff {
+		text.WriteString("IT WAS BROKEN OFF, by each driver as it got its next command\n")
+	}
+	fmt.Fprintf(&text, "Before the check: %s", r.Brief())
 	minutes := m.Standard.ByMinute(log)
 	text.WriteString(t.byMinute(from, to, "sent\tgood%\tlate\tp50 ms\tp99 ms\tasks\tCPU ms an ask\treads an ask\t", func(minute int, used gauge.Reading) string {
 		s := minutes[minute]
 		asks := max(s.Asked*float64(s.Sent)*(1-s.Failed), 1)
 		return fmt.Sprintf("%d\t%.2f\t%d\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f\t", s.Sent, 100*s.Good, s.Late, s.Latency.P50, s.Latency.P99, asks, 1e3*used[gauge.Served]/asks, used[gauge.Reads]/asks)
 	}))
-	text.WriteString(t.busiest(from, to, m.marks.named("deal ends").Layout.Loads, r.SpoiledByHost))
+	text.WriteString(m.causes(ctx, trial, log, all, from, to))
 	text.WriteString(m.headsTable(all))
 	return text.String()
-}
-
-// busiest describes the servers with the least idle time, and those at 90% and at half, since they make the slowest replies.
-func (t *times) busiest(from, to time.Time, loads map[string]hosts.Load, spoiled driver.Spoiled) string {
-	servers := slices.SortedFunc(slices.Values(t.servers), func(a, b server) int {
-		return cmp.Compare(a.between(from, to).Percent(gauge.Idle), b.between(from, to).Percent(gauge.Idle))
-	})
-	rows := "machine\tplace\t" + usageHeads + "members\tshelves\tµs a record\tsearches that lacked it\t\n"
-	for i, s := range servers {
-		if l := loads[s.Name]; i < listed || i == len(servers)/10 || i == len(servers)/2 {
-			rows += fmt.Sprintf("%s\t%d of %d\t%s%d\t%d\t%.1f\t%d\t\n", s.Name, i+1, len(servers), usage(s.between(from, to), to.Sub(from)),
-				l.Members, l.Shelves, 1e6*float64(l.Cores)/l.Speed, spoiled.Missing[s.Name])
-		}
-	}
-	return align(rows)
 }

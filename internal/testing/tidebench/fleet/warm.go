@@ -18,15 +18,29 @@ import (
 // pairRound is how often a machine sends a packet to each other one. Some networks forget a pair that is idle for 30 s.
 const pairRound = 10 * time.Second
 
-func (m *machine) warm(ctx context.Context) error {
+func (m *machine) warm(ctx context.Context, ready func(bool)) error {
 	if m.isDriver() {
 		return m.awaitFilters(ctx)
 	}
 	m.revive(ctx)
+	m.awaitLayers(ctx, ready)
 	return nil
 }
 
-// awaitFilters returns once planners have ruled each archive out by a word, but for those of lost machines.
+// awaitLayers has a server ready whenever its keepers have lately got next to nothing. It returns when the step ends.
+func (m *machine) awaitLayers(ctx context.Context, ready func(bool)) {
+	const little = 1 << 20
+	kept := func() int64 { return diskUseOf(m.processes.Load().dirs...).Kept }
+	for before := kept(); clock.Sleep(ctx, 3*m.beat()); {
+		now := kept()
+		if ready(now-before < little); now-before >= little {
+			m.doing("getting layers")
+		}
+		before = now
+	}
+}
+
+// awaitFilters returns once planners have ruled each archive out by most of some words, but for those of lost machines.
 func (m *machine) awaitFilters(ctx context.Context) error {
 	d, err := driver.Open(m.cluster(), "", nil)
 	if err != nil {
@@ -42,10 +56,10 @@ func (m *machine) awaitFilters(ctx context.Context) error {
 		lost := m.Lost()
 		isLost := func(n testbed.Node) bool { return slices.Contains(lost, n.Host()) }
 		d.Shun(lost)
-		eligible, ok := d.Unfiltered(rand.Uint64())
+		eligible, replies := askAbsent(d)
 		left = slices.DeleteFunc(slices.Clone(left), func(archive int) bool {
 			n := nodes[archive]
-			return ok && !slices.Contains(eligible, n.Archive) || isLost(n) || slices.ContainsFunc(n.Shelves, isLost)
+			return replies > absentWords/2 && eligible[n.Archive] <= replies/4 || isLost(n) || slices.ContainsFunc(n.Shelves, isLost)
 		})
 		if m.update(func(own *report) { own.Unfiltered = left }); len(left) == 0 {
 			break
@@ -53,6 +67,30 @@ func (m *machine) awaitFilters(ctx context.Context) error {
 		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), nodes[left[0]].Archive))
 	}
 	return nil
+}
+
+// absentWords is how many are tried at a time. Each is in one slice of the layers, and passes a few filters by chance.
+const absentWords = 16
+
+// askAbsent returns for how many absent words each archive was eligible.
+func askAbsent(d *driver.Driver) (eligible map[string]int, replies int) {
+	eligible = map[string]int{}
+	var asking sync.WaitGroup
+	var counting sync.Mutex
+	for range absentWords {
+		asking.Go(func() {
+			if archives, ok := d.Unfiltered(rand.Uint64()); ok {
+				counting.Lock()
+				defer counting.Unlock()
+				for _, archive := range archives {
+					eligible[archive]++
+				}
+				replies++
+			}
+		})
+	}
+	asking.Wait()
+	return eligible, replies
 }
 
 // unfiltered says which archives some driver has not seen ruled out by a word, and why.

@@ -25,6 +25,8 @@ const (
 	BytesRead // from it
 	BytesWritten
 	BytesSent // on the busiest network interface
+	PacketsSent
+	PacketsReceived
 	counters
 )
 
@@ -62,8 +64,8 @@ func read(root string) (r Reading) {
 		}
 	}
 	for _, f := range table(root, "proc/net/dev") {
-		if len(f) > 9 && f[0] != "lo" {
-			r[BytesSent] = max(r[BytesSent], number(f[9]))
+		if len(f) > 10 && f[0] != "lo" {
+			r[BytesSent], r[PacketsSent], r[PacketsReceived] = max(r[BytesSent], number(f[9])), max(r[PacketsSent], number(f[10])), max(r[PacketsReceived], number(f[2]))
 		}
 	}
 	if group := diskGroup(root); group != "" { // as when several hosts share a kernel

@@ -41,6 +41,8 @@ type Options struct {
 	AtOnce       int  // the most archives being sent to their nodes at one time, or 0 for all
 	Connections  int  // in all
 	PerArchive   int  // the most connections to one node
+	// Skips, if it is set, says which archives are left as they are.
+	Skips func(archive int) bool
 	// Progress is told of each acknowledged batch, by many goroutines at once.
 	Progress func(records int)
 }
@@ -81,6 +83,9 @@ func New(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	l := &Loader{Options: options, cluster: cluster, corpus: c, engine: api, inFlight: make(chan struct{}, options.Connections), builtAt: time.Now()}
 	l.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: options.PerArchive, MaxIdleConns: options.Connections, DisableCompression: true}}
 	for archive, node := range cluster.Nodes {
+		if l.Skips != nil && l.Skips(archive) {
+			continue
+		}
 		if l.isHere(node) {
 			l.own = append(l.own, archive)
 		}
