@@ -166,6 +166,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 
 func (n *Node) writeStoreMetrics(s exposition) {
 	s.store(n.member.Store, n.Shelves())
+	s.flag("matches_any_word", n.member.Publisher.AwaitsFold())
 	s.gauge("segments_offered", float64(n.member.Adopter.Waiting()))
 	if leader := n.member.Leader; leader != nil {
 		_, unshipped := n.member.Store.Unshipped()

@@ -8,7 +8,7 @@ type Blame struct {
 	// Each has one of these causes. Slow ones were complete, and SentLate would have been good had the driver sent them when due.
 	// Unasked ones lacked only archives that their planner had no budget to ask.
 	SentLate, Slow, Failed, Unasked, LackedFew, LackedMany int
-	Planners                                      map[int]*Planned
+	Planners                                               map[int]*Planned
 	// Lacked counts, by archive and reason, the searches that lacked up to FewMissing.
 	Lacked map[int]map[string]int
 }

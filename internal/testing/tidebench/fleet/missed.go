@@ -13,8 +13,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"tidewater/internal/model/schema"
 )
 
 // missedByShelf counts the calls that heads gave up, by archive and by the machine of the shelf.
@@ -24,12 +22,15 @@ type missedByShelf map[int]map[string]int
 func (m *machine) readMissed(ctx context.Context) missedByShelf {
 	all := missedByShelf{}
 	for archive, node := range m.cluster().Nodes {
-		var network struct{ Shelves schema.Shelves }
-		if node.Shelves == nil || node.Host() != m.Host || readNode(ctx, node, "/network", &network) != nil {
+		if node.Shelves == nil || node.Host() != m.Host {
+			continue
+		}
+		status, err := readShelves(ctx, node)
+		if err != nil || status == nil {
 			continue
 		}
 		all[archive] = map[string]int{}
-		for _, shelf := range network.Shelves.Shelves {
+		for _, shelf := range status.Shelves {
 			host, _, _ := net.SplitHostPort(shelf.Addr) // the deal wrote it
 			all[archive][host] += int(shelf.MissedCalls)
 		}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,44 +60,66 @@ func (m *machine) serveState(r *http.Request, _ []byte) ([]byte, error) {
 	}
 	node := p.cluster.Nodes[archive]
 	dir := filepath.Join(m.Dir, node.Dir)
-	parts := []string{fmt.Sprintf("%.0f MB of tiers", float64(diskUseOf(dir).Tiers)/1e6)}
-	var network schema.Network
-	if err := readNode(r.Context(), node, "/network", &network); err != nil {
-		parts = append(parts, err.Error())
-	} else if s := network.Shelves; s != nil {
-		fold := "it has folded, so keepers lack any missing layers"
-		if s.AnyWord {
-			fold = "its fold has not ended"
-		}
-		parts = append(parts, fold, fmt.Sprintf("%d records on %d shelves, with %d down, and %d segments offered, %d unavailable, %d unsketched",
+	metrics, err := readNode(r.Context(), node, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	metric := func(name string) float64 {
+		_, rest, _ := bytes.Cut(metrics, []byte("\ntidewater_"+name+" "))
+		value, _, _ := bytes.Cut(rest, []byte("\n"))
+		number, _ := strconv.ParseFloat(string(value), 64) // zero if there is none
+		return number
+	}
+	state := "it has folded, so only its keepers can lack layers"
+	if metric("ready") == 0 {
+		state = "it is not ready"
+	} else if metric("matches_any_word") != 0 {
+		state = "its fold has not ended"
+	}
+	parts := []string{state, fmt.Sprintf("it has %.0f MB of tiers, and has sent %.0f MB of layers", float64(diskUseOf(dir).Tiers)/1e6, metric(`link_sent_bytes_total{purpose="layer"}`)/1e6)}
+	if s, err := readShelves(r.Context(), node); err == nil && s != nil {
+		parts = append(parts, fmt.Sprintf("%d records on %d shelves, with %d down, and %d segments offered, %d unavailable, %d unsketched",
 			s.ShelvedRecords, len(s.Shelves), s.Down, s.Offered, s.Unavailable, s.Unsketched))
 		parts = slices.Concat(parts, s.Work[:min(len(s.Work), 2)], s.Problems[:min(len(s.Problems), 2)])
 	}
-	if warning := lastWarning(filepath.Join(dir, config.LogFile)); warning != nil {
-		parts = append(parts, fmt.Sprintf("it last logged %.400s", warning))
+	if last := lastWarning(filepath.Join(dir, config.LogFile)); last != nil {
+		parts = append(parts, fmt.Sprintf("it last logged %.300s", last))
 	}
 	return []byte(strings.Join(parts, "; ")), nil
 }
 
-func readNode(ctx context.Context, node testbed.Node, path string, into any) error {
-	ctx, cancel := context.WithTimeout(ctx, stateLimit)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+path, nil)
-	if err != nil {
-		return err
+// readShelves returns nil for a node that has none.
+func readShelves(ctx context.Context, node testbed.Node) (*schema.Shelves, error) {
+	var network struct{ Shelves *schema.Shelves }
+	reply, err := readNode(ctx, node, "/network")
+	if err == nil {
+		err = json.Unmarshal(reply, &network)
 	}
-	request.Close = true
-	request.Header.Set("Authorization", "Bearer "+node.Token)
-	response, err := new(http.Transport).RoundTrip(request) // with no proxy
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	return json.NewDecoder(response.Body).Decode(into)
+	return network.Shelves, err
 }
 
+func readNode(ctx context.Context, node testbed.Node, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+node.Token)
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: stateLimit}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
+var (
+	warning = regexp.MustCompile(`level=(WARN|ERROR)`)
+	// aside matches the warnings of every start, and those about other members.
+	aside = regexp.MustCompile(`msg="(recovering: waiting for \d+ members to confirm|refused a search|members went silent)`)
+)
+
 // lastWarning returns the last warning or error near the end of a log.
-func lastWarning(path string) (warning []byte) {
+func lastWarning(path string) (last []byte) {
 	const tail = 1 << 20
 	file, err := os.Open(path)
 	if err != nil {
@@ -106,9 +129,9 @@ func lastWarning(path string) (warning []byte) {
 	_, _ = file.Seek(-tail, io.SeekEnd) // a shorter file is read whole
 	text, _ := io.ReadAll(file)
 	for line := range bytes.Lines(text) {
-		if bytes.Contains(line, []byte("WARN")) || bytes.Contains(line, []byte("ERROR")) {
-			warning = bytes.TrimSpace(line)
+		if warning.Match(line) && !aside.Match(line) {
+			last = bytes.TrimSpace(line)
 		}
 	}
-	return warning
+	return last
 }
