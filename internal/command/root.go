@@ -35,7 +35,7 @@ yet saved, 130 interrupted.`
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "tidewater", Long: rootHelp, SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(
-		newSearchCommand(),
+		newSearchCommand(), newSuggestCommand(),
 		newCountCommand(),
 		newWatchCommand(),
 		newExplainCommand(),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -84,6 +85,7 @@ func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Wri
 	if !o.json {
 		printPages(out, pages, sortedProperty(search.SortBy))
 		printExpanded(out, pages[0].JSON)
+		printCorrections(ctx, out, o.node, strings.Join(words, " "), search, pages[0])
 	}
 	return outcome(pages...)
 }

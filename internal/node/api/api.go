@@ -156,6 +156,7 @@ func (s *server) routes() map[string]methods {
 		"/map/{file...}":      {"GET": read(s.mapPage)},
 		"/sign-out":           {"GET": signOut},
 		"/sign-in":            {"GET": read(s.signIn)},
+		"/suggest":            {"GET": s.forSearchers(s.suggest)},
 		"/places":             {"GET": read(s.places)},
 		"/thesaurus":          {"GET": read(s.serveThesaurus)},
 		"/network":            {"GET": read(s.network)},

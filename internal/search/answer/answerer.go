@@ -293,6 +293,8 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 		return nil, errNotCurrent
 	case j.Work.Op == ask.OpSearch:
 		return a.search(j, now, s)
+	case j.Work.Op == ask.OpSuggest:
+		return a.suggest(j, now, s)
 	case j.Work.Op == ask.OpStats:
 		return a.wordStats(j, s)
 	}

@@ -18,6 +18,8 @@ type outcome struct {
 	probes  int
 	changes *Changes
 
+	suggestions Suggestions
+
 	overloaded    bool // admission refused asks that the search could not do without
 	fanoutLimited bool // max_fanout left an archive unasked that may have a record for the page
 	oversize      bool // the node had no memory for some archive's share of the page
@@ -34,7 +36,7 @@ func ratio(covered, eligible int) float64 {
 // allows. rulesOut reports whether a manifest would rule its owner out, if somebody vouched for it. That is too dear for a
 // search that admission has refused.
 func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool) Result {
-	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Changes: o.changes, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
+	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Changes: o.changes, Suggestions: o.suggestions, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
 	c := &r.Coverage
 	*c = coverage.Report{
 		Members: len(j.roster.Members) + len(p.strangers), Eligible: p.eligible(), Missing: []coverage.Missing{},

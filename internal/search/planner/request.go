@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/memory"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/suggest"
 )
 
 // Request is one search. Its fields, and those of a Result, are named in the messages of order.go.
@@ -25,6 +26,8 @@ type Request struct {
 	Aggregate bool
 	// Since, if not nil, asks for changes. Such a request is never handed over.
 	Since *Since `cbor:"-"`
+	// Typed, if not nil, asks for Result.Suggestions from the archives that may match. The page must have Count. It is never handed over either.
+	Typed []suggest.Typed `cbor:"-"`
 	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
 	// DefaultDeadline, a member that is connected is waited for even if it has lately failed to answer.
 	Deadline time.Duration

@@ -17,6 +17,8 @@ type Result struct {
 	Weights  query.Weights
 	Coverage coverage.Report
 	Refusal  string // why the search was refused, if it was
+	// Suggestions are those of a request with Typed.
+	Suggestions Suggestions `cbor:"-"`
 	// RosterEchoed says that half of the members have shown no later roster in their replies to this very search.
 	RosterEchoed bool `cbor:"-"`
 	// Release, unless it is nil, must be called once a client has the hits or will not get them. Any goroutine may call it.

@@ -72,6 +72,9 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		self: p.cfg.Self.Member(), net: &s.calls, shape: shapeOf(&req), prober: &s.scratch.prober,
 		ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
+	if req.Typed != nil { // a sample is no partial answer
+		s.job.stats = new(Stats)
+	}
 	s.job.prices = pacing.Prices{Line: p.cfg.Net.Path(p.cfg.Self), QueryBytes: len(s.job.encoded), Placed: req.Query.Has(query.Intersects, query.Within)}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory, tray: s.scratch.tray}, ledger: &s.scratch.ledger, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(now.Mono, s.calls.inbox, req.Linger)
@@ -108,7 +111,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		s.calls.timekeeper = timekeeper{} // a refusal must cost no message, and wait for none
 	}
 	s.screener = newScreener(&s.job, &s.plan)
-	if req.Since == nil { // a deputy is sent no cursor
+	if req.Since == nil && req.Typed == nil { // a deputy is sent neither
 		s.handover = s.handOver(now.Mono)
 	}
 	if s.handover != nil {
@@ -187,6 +190,8 @@ func (s *Search) nextStage(now time.Duration) stage {
 	switch {
 	case s.job.Since != nil:
 		s.collector = newFollower(now, &s.job, s.queue)
+	case s.job.Typed != nil:
+		s.collector = newSuggester(now, &s.job, s.queue)
 	case s.job.Aggregate:
 		s.collector = newCounter(now, &s.job, s.queue)
 	default:

@@ -86,6 +86,8 @@ type Source interface {
 	// wordsOf is the total length of some docs, and holdersAmong how many of them hold a word.
 	wordsOf(docs Bitmap, stop func() bool) (int64, error)
 	holdersAmong(docs Bitmap, word string, stop func() bool) (int64, error)
+	// wordsLike adds to w the words that match, of a part with this source.
+	wordsLike(w *likeWords, part Part) error
 	// sequences returns a function, for one goroutine under guard, that gives the sequence of each doc.
 	sequences(otherwise uint64) func(doc uint32) uint64
 	// writtenIn returns the docs whose sequences are in a window, or nil. It must run under guard.

@@ -49,12 +49,17 @@ const (
 	OpMake   // Names, Sources, Data, as in Making; the plan of a tier or one of its layers, as in AppendMade
 	OpFolded // Names; nothing. The shelf removes the entries of those, once they are no longer held
 
-	lastOp = OpFolded
+	OpSuggest // Parts, Data (typed words); a suggest.Found. Release 0.5.0 refuses it
+
+	lastOp = OpSuggest
 )
+
+// Reads reports whether an operation waits its turn among searches.
+func (op Op) Reads() bool { return op < OpSurvey || op == OpSuggest }
 
 // Lane returns the connection that an operation uses.
 func (op Op) Lane() Lane {
-	if op <= OpSurvey {
+	if op.Reads() || op == OpSurvey {
 		return Quick
 	}
 	return Bulk

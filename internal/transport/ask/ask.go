@@ -48,8 +48,9 @@ const (
 	OpDate
 	// OpTally asks a keeper how many of others' records have some words. The manifest package has its payloads.
 	OpTally
+	OpSuggest // payload: typed words; reply: a suggest.Found
 
-	lastOp = OpTally
+	lastOp = OpSuggest
 )
 
 // ForKeeper reports whether a request is about the layers that a machine keeps, and not about its archive.

@@ -173,6 +173,8 @@ func (w *worker) answer(r *read, stop func() bool) (err error) {
 		return w.bodies(r)
 	case r.Op == shelf.OpFind:
 		return w.find(r)
+	case r.Op == shelf.OpSuggest:
+		return w.suggest(r, stop)
 	case r.Op == shelf.OpStats:
 		return w.wordStats(r, stop)
 	}

@@ -103,7 +103,7 @@ func (c *Session) Handle(request []byte, reply func([]byte)) (cancel func()) {
 		reply(c.refusal(err))
 		return func() {}
 	}
-	if req.Op < shelf.OpSurvey {
+	if req.Op.Reads() {
 		return c.enqueue(read{Request: req, inputs: in, reply: reply})
 	}
 	if req.Op != shelf.OpSurvey {

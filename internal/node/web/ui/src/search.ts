@@ -15,6 +15,7 @@ import { pick } from "./pick";
 import { bareDateIn, conditionsOf, cutTo, pageOf, slipIn } from "./query";
 import { recordsAt, showRecords } from "./records";
 import { offerToSave } from "./save";
+import { fewMatches, Suggestions } from "./suggest";
 
 const deadlineMs = 2000;
 /** More outlines of missing archives than this would hide the records. */
@@ -40,6 +41,7 @@ export class SearchView {
   private overview = new Overview((since, until) =>
     this.setTime(...cutTo(new URLSearchParams(this.shown), since, until)),
   );
+  private suggestions = new Suggestions(this.control("q") as HTMLInputElement, () => this.submit());
   private running = new AbortController();
   private loadedPlaces?: Promise<Places>;
   /** The area that the map was last moved to, or that was drawn on it. Paging leaves the map alone. */
@@ -71,6 +73,7 @@ export class SearchView {
 
   show(fields: URLSearchParams, trail: Trail): void {
     this.drawing.take();
+    this.suggestions.clear();
     this.fillForm(fields);
     this.filled = `${this.typed()}`;
     unmarkFields();
@@ -221,6 +224,7 @@ export class SearchView {
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning: hint, retry });
       this.showPaging(page, fields, trail);
       showRecords(page.features, about);
+      if ((page.numberMatched ?? Infinity) <= fewMatches) this.suggestions.correct(fields.get("q") ?? "");
       offerToSave({
         body: { ...conditions, sortby: wanted.sortby },
         matched: page.numberMatched ?? 0,

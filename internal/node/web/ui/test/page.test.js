@@ -127,6 +127,16 @@ scenario("a thumbnail is shown in the list and in the gallery, and no other host
   assert(await page.locator("#gallery").isHidden());
 });
 
+scenario("words are completed as they are typed, and corrected after a search that finds nothing", async (page) => {
+  await open(page, { q: "errosion bluff" });
+  await shows(page, "#suggestions", "Did you mean");
+  await page.getByRole("button", { name: "erosion bluff", exact: true }).click();
+  await shows(page, "#tally", "of 60");
+  await page.getByLabel("Words", { exact: true }).fill("dogl");
+  await page.getByRole("button", { name: "dogleg", exact: true }).click();
+  await shows(page, "#records", "Dogleg");
+});
+
 scenario("words, a place, dates and a tag narrow a search", async (page) => {
   await page.goto("/");
   await page.locator(".leaflet-tile-loaded").first().waitFor();
