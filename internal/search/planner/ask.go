@@ -42,6 +42,7 @@ type asker struct {
 	exchanges []*exchange // in the order of their first asks
 	posted    *exchange   // the last that was
 	waves
+	hintTests
 	silence silence
 	dueAt   time.Duration // no target's latest time comes before this
 	barren  int           // see testBounds
@@ -86,8 +87,9 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 // advance does the next thing that is due, and returns now. If nothing is, it returns when something will be.
 func (a *asker) advance(now time.Duration) (next time.Duration, done bool) {
 	floor := a.floor()
-	a.silence.prove(now, a.prober, a.unheard)
-	next = min(a.times.Ends, a.silence.checkAt)
+	a.silence.prove(now, a.prober, a.spareable)
+	a.testDueHints(now, floor)
+	next = min(a.times.Ends, a.silence.checkAt, a.testAt)
 	unasked := a.queue.offers(floor)
 	if unasked {
 		if next = min(next, a.dispatch(now, floor)); next <= now {
@@ -118,6 +120,10 @@ func (a *asker) takeInProofs() {
 		return
 	}
 	a.proofs, a.lateReady = a.prober.resolved, true
+	a.rebound()
+}
+
+func (a *asker) rebound() {
 	a.queue.update()
 	for _, e := range a.exchanges {
 		a.queue.rebound(&e.prospect)
@@ -133,11 +139,13 @@ func (a *asker) resurvey() {
 // unheard yields the targets that were asked and have not answered, and that the floor does not outrank.
 func (a *asker) unheard(yield func(*target) bool) {
 	for _, e := range a.exchanges {
-		if !e.answered && !e.rejected && e.contends(a.page.floor()) && !yield(e.target) {
+		if e.unheard(a.page.floor()) && !yield(e.target) {
 			return
 		}
 	}
 }
+
+func (e *exchange) unheard(floor int64) bool { return !e.answered && !e.rejected && e.contends(floor) }
 
 // nextAlarm returns when to step again if no reply arrives.
 func (a *asker) nextAlarm(now time.Duration) time.Duration {
@@ -152,7 +160,7 @@ func (a *asker) floor() int64 {
 	if a.stale {
 		a.page, a.stale, a.firstAwaited = mergeReplies(a.Page.Limit, a.exchanges, answered), false, 0
 		a.resurvey()
-		a.silence.checkAt = 0
+		a.silence.checkAt, a.testAt = 0, 0
 	}
 	return a.page.floor()
 }
@@ -237,7 +245,10 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 	a.anyFull = a.anyFull || e.full
 	e.sameRoster = e.sameRoster || a.roster.Includes(reply.Roster)
 	if a.stale = a.stale || again; !a.stale {
-		a.page.add(e)
+		before := a.page.floor()
+		if a.page.add(e); before == noFloor && a.page.floor() != noFloor && a.mayBeWide() {
+			a.resurvey()
+		}
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ type market struct {
 	evidence manifest.Evidence
 	wanted   manifest.KeySet
 
+	hints bool // near keepers are first asked for those
+
 	lots  []lot
 	spare []*inquiry // for reuse
 }
@@ -59,12 +61,16 @@ func (p *prober) learn(e manifest.Evidence, records int64) { p.odds.Count(e, rec
 // consider adds to the lots the claims that are most likely to spare a target an ask. Each of its tries is of keys that
 // could do so by themselves. need is the chance that it is otherwise asked.
 func (p *prober) consider(t *target, tries int, need float64) {
+	p.considerBut(t, t.claimed|t.hinted, p.hinting(), tries, need)
+}
+
+func (p *prober) considerBut(t *target, claimed manifest.KeySet, h manifest.Hinting, tries int, need float64) {
 	e := t.judgement.Evidence
 	if t.id == p.self || t.judgement.RuledOut() {
 		return
 	}
 	need *= pacing.AskWeight(t.records)
-	for claimed := t.claimed; tries > 0 && e.Open&^claimed != 0; tries-- {
+	for ; tries > 0 && e.Open&^claimed != 0; tries-- {
 		e.Open &^= claimed
 		wanted := p.keysFor(e)
 		keys := bits.OnesCount64(uint64(wanted))
@@ -76,11 +82,16 @@ func (p *prober) consider(t *target, tries int, need float64) {
 			if chance = lacking; p.pruner.Timed(key) {
 				chance = max(chance, tuned.SpareChance[min(bits.OnesCount64(uint64(claimed))/keys, len(tuned.SpareChance)-1)])
 			}
-			l := p.lotOf(key, p.pruner.Keepers(t.manifest, key, len(p.groups.ByGroup)))
-			l.targets, l.spares = append(l.targets, t), l.spares+need*chance/float64(keys)
+			p.claim(t, key, h, need*chance/float64(keys))
 		}
 		claimed, need = claimed|wanted, need*(1-min(chance, tuned.SpareChance[0]))
 	}
+}
+
+// claim adds one to the lots, which is expected to spare so many asks. All claims of one buy must have the same hinting.
+func (p *prober) claim(t *target, key int, h manifest.Hinting, spares float64) {
+	l := p.lotOf(key, p.pruner.Keepers(t.manifest, key, len(p.groups.ByGroup)))
+	l.hinting, l.targets, l.spares = h, append(l.targets, t), l.spares+spares
 }
 
 // insist is consider for a target that is unlikely to answer, whose proofs are therefore worth any cost. It has an effect only once.
@@ -89,7 +100,7 @@ func (p *prober) insist(t *target) {
 		if t.insisted = true; t.inquiries == 0 {
 			t.claimed = 0 // another keeper may have what the last one lacked
 		}
-		p.consider(t, tuned.MostKeys, atAnyCost)
+		p.considerBut(t, t.claimed, manifest.NoHints, tuned.MostKeys, atAnyCost)
 	}
 }
 
@@ -135,7 +146,7 @@ func (m *market) recycle(q *inquiry) {
 // partOf returns an inquiry like another, with no targets.
 func (m *market) partOf(q *inquiry) *inquiry {
 	part := m.newInquiry(q.key, q.group)
-	part.floor, part.worth = q.floor, q.worth
+	part.floor, part.worth, part.hinting = q.floor, q.worth, q.hinting
 	return part
 }
 
@@ -166,6 +177,9 @@ func (p *prober) offer(now time.Duration, q *inquiry, trip time.Duration) {
 	if !found || k.path.RTT > trip || !p.prices.ProofsPay(k.path, len(q.targets), q.worth) {
 		p.recycle(q)
 		return
+	}
+	if k.path.RTT > tuned.CheapTrip { // there may be no time for a second round
+		q.hinting = manifest.NoHints
 	}
 	slices.SortFunc(q.targets, func(a, b *target) int { return cmp.Compare(a.id, b.id) })
 	p.share(now, q, k)

@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/model/geo"
-	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/ask"
 )
 
@@ -45,6 +44,7 @@ func (w *world) spread(every int, trip time.Duration) {
 		if o.link.RTT, o.link.State, o.paused = trip, wire.Up, false; m == 0 || every > 0 && m%every == 0 {
 			o.link.RTT = ms
 		}
+		w.view.Write(func(s *view.State) { s.Set(o.manifest, w.now) }) // so that no lease ends, however many searches have run
 	}
 }
 
@@ -53,15 +53,7 @@ func (w *world) proved(text string, area bool) (c coverage.Report, proofBytes in
 	for _, o := range w.owners {
 		o.alter = func(op ask.Op, r *ask.Reply) { proofBytes += len(r.Payload) * one(op == ask.OpProve) }
 	}
-	req := w.request(text, 5)
-	if req.Page.Count = false; area {
-		shape, err := geo.BoxShape(2.9, 40.9, 3.1, 41.1)
-		must(w.t, err)
-		region, err := geo.NewRegion(shape)
-		must(w.t, err)
-		req.Query = query.All(req.Query, query.Intersecting(region))
-	}
-	r, _ := w.search(req)
+	r, _ := w.search(w.pageOf(text, area))
 	wantMissing(w.t.(*testing.T), r, coverage.Complete)
 	return r.Coverage, proofBytes
 }
@@ -96,4 +88,6 @@ func TestWhichProofsAreBoughtWhen(t *testing.T) {
 			}
 		}
 	})
+	t.Run("false hints cost asks, and never a match", func(t *testing.T) { hintsAreNeverBelieved(t, w) })
+	t.Run("hints spare proofs", func(t *testing.T) { hintsSpareProofs(t, w) })
 }

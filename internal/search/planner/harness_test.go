@@ -61,7 +61,8 @@ type world struct {
 	members   *rostertest.Alliance
 	mail      []parcel
 	probes    int
-	proofRoom int // the most bytes that a keeper sends, unless it is zero
+	proofRoom int  // the most bytes that a keeper sends, unless it is zero
+	noHints   bool // keepers are of release 0.5.0
 	lag       time.Duration
 	blamed    []string
 	// perReading is how long the work between two readings of the clock takes, within a step.
@@ -186,7 +187,9 @@ func (w *world) answer(l parcel) {
 	reply := ask.Reply{ID: req.ID, Status: ask.OK, Roster: w.members.Roster.Version()}
 	switch req.Op {
 	case ask.OpProve, ask.OpTally:
-		w.probes++
+		if w.probes++; w.noHints {
+			req.Payload = withoutHints(req.Payload)
+		}
 		reply.Payload, err = manifest.ProveWithin(nil, req.Payload, keeper{w, l.to.Member()}, cmp.Or(w.proofRoom, 1<<20), nil)
 		must(w.t, err)
 	case ask.OpStats:

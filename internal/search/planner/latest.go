@@ -16,23 +16,34 @@ const (
 	surveyAfter = 60 * time.Millisecond
 )
 
+// outlook is what the waiting targets have in common, for their latest times.
+type outlook struct {
+	lead time.Duration // that the likely ones' asks take to leave
+	// sparing says that many wait for proofs, and those that have come left few likely ones.
+	sparing bool
+	// wide says that the floor spares so few, even by their hints, that a higher one is not worth waiting for.
+	wide bool
+}
+
 // latest returns when a target must be asked. If it is likely to be needed, that leaves time for a retry. Otherwise, and
-// while many wait for their proofs, it leaves time for one try. lead is the time that the likely ones' asks take to leave.
-func (a *asker) latest(p prospect, lead time.Duration) time.Duration {
+// while many wait for their proofs, it leaves time for one try.
+func (a *asker) latest(p prospect, floor int64, o outlook) time.Duration {
 	s := &a.times
 	trip := a.tripTo(p.target)
 	last := s.Ends - trip - min(tuned.Turnaround, a.Deadline/4) - 2*a.lag - time.Duration(one(p.halts))*wire.HaltTime
 	switch {
 	case p.inquiries > 0 && s.Began+trip+a.prices.TimeToAsk(a.queue.unready) >= s.Ends: // only a proof can help
 		return never
-	case p.inquiries > 0 && a.proofsSpareMost():
+	case p.inquiries > 0 && (p.doubted(floor) || p.tests > 0 && len(p.hints) > 0):
+		return last
+	case p.inquiries > 0 && o.sparing:
 		return max(last, s.Ends-trip-tuned.LastSlack)
-	case p.deferred && s.Tight: // its keeper is near, and must be asked while proofs are still bought
-		return min(last-trip, a.screeningEnds()-2*together) - lead
-	case p.inquiries == 0 && trip > tuned.CheapTrip && (a.loose(p) || p.hope == a.queue.top):
-		return min(last-trip, s.Ends-trip-tuned.SlowWork) - lead
+	case o.wide:
+		return 0
+	case (p.inquiries == 0 || a.prober.hints) && trip > tuned.CheapTrip && (a.loose(p) || p.hope == a.queue.top):
+		return min(last-trip, s.Ends-trip-tuned.SlowWork) - o.lead
 	case p.inquiries > 0, p.bound == unbounded, a.likely(p):
-		return last - trip - lead
+		return last - trip - o.lead
 	case int(p.place) > tuned.FarBehind*a.Page.Limit && a.page.floor() == noFloor:
 		return never
 	}
@@ -55,7 +66,7 @@ func (a *asker) likely(p prospect) bool {
 }
 
 func (a *asker) loose(p prospect) bool {
-	return !a.times.Tight || p.judgement.Open&^a.prober.periods != 0 && a.shape.Worded
+	return !a.times.Tight || p.judgement.Open&^(a.prober.periods|p.hinted) != 0 && a.shape.Worded
 }
 
 // testBounds takes a first reply. It is barren if none of its hits outranks even the targets that are two pages down the queue.
@@ -80,24 +91,31 @@ func (a *asker) testBounds(e *exchange) {
 	}
 }
 
-// proofsSpareMost reports whether many targets wait for proofs, and those that have come left few likely ones.
-func (a *asker) proofsSpareMost() bool {
+func (a *asker) survey(floor int64) (o outlook) {
 	q := a.queue
-	left := q.taken + len(q.waiting) - q.unready
-	return q.unready > tuned.FewUnready && (a.times.Tight || left <= (q.targets-q.unready)/3+tuned.FewUnready)
+	var likely, left, hopeful, promising int // of the ready
+	for _, p := range q.waiting {
+		if p.place = int32(q.taken + likely); p.ready() {
+			likely, left = likely+one(p.promises(floor) && a.likely(p)), left+one(!p.doubted(floor))
+			hopeful, promising = hopeful+one(p.promises(noFloor)), promising+one(p.promises(floor))
+		}
+	}
+	o.lead = a.prices.TimeToAsk(likely)
+	o.sparing = q.unready > tuned.FewUnready && (a.times.Tight || q.taken+left <= (q.targets-q.unready)/3+tuned.FewUnready)
+	o.wide = a.mayBeWide() && floor != noFloor && promising > tuned.FewUnready && float64(promising) >= tuned.WideShare*float64(hopeful)
+	return o
+}
+
+func (a *asker) mayBeWide() bool {
+	return a.prober.hints && !a.times.Tight && a.times.Slowest > tuned.CheapTrip
 }
 
 // takeDue takes the targets whose latest times have come out of the queue, and sets when the next one's will.
 func (a *asker) takeDue(now time.Duration, floor int64) []prospect {
-	likely := 0
-	for _, p := range a.queue.waiting {
-		p.place = int32(a.queue.taken + likely)
-		likely += one(p.inquiries == 0 && p.bound >= floor && a.likely(p))
-	}
-	lead := a.prices.TimeToAsk(likely)
+	o := a.survey(floor)
 	a.dueAt = never
 	return a.queue.take(floor, a.queue.left(), func(p prospect, ahead int) bool {
-		at := a.latest(p, lead)
+		at := a.latest(p, floor, o)
 		if at > now+together {
 			a.dueAt = min(a.dueAt, at)
 		}

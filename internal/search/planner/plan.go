@@ -102,15 +102,18 @@ func (t *target) ruledOut() bool { return t.judgement.RuledOut() && !t.answered 
 
 // proving is the state of a target's proofs.
 type proving struct {
-	claimed   manifest.KeySet // the keys that keepers have been asked about
+	claimed   manifest.KeySet // the keys that keepers have been asked to prove
+	hinted    manifest.KeySet // and those for which a hint would do
+	hints     []manifest.Hint // that have come, until they have been tested
+	forecast  int64           // the bound that they foretell, if there are any
 	silentAt  time.Duration   // when to insist on its proofs, if it has been asked and has not answered
 	inquiries int16           // that are open, and have a claim about it
+	tests     int16           // those of them that test its hints
 	insisted  bool
-	deferred  bool // its proofs wait for a floor, which may make them needless, and it is in no first wave
 }
 
-// ready reports whether no proof about the target is on its way, or put off.
-func (p *proving) ready() bool { return p.inquiries == 0 && !p.deferred }
+// ready reports whether no proof about the target is on its way, nor any hint.
+func (p *proving) ready() bool { return p.inquiries == 0 }
 
 // copies says on what terms a search may ask a member's machines other than its leader. By the zero value it may not.
 type copies struct {

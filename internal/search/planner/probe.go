@@ -28,6 +28,8 @@ type inquiry struct {
 	claims     []manifest.Claim
 	floor      int64   // only proofs that bring a bound under it are wanted, unless it is manifest.NoFloor
 	worth      float64 // the asks that a claim is expected to spare
+	hinting    manifest.Hinting
+	tests      bool // its proofs are to bear hints out
 	payload    []byte
 
 	keepers  []wire.NodeID // asked so far
@@ -51,6 +53,7 @@ type prober struct {
 	open      int // inquiries that are not resolved
 	// resolved counts the others. A stage that sees it change looks at its targets again.
 	resolved int
+	hinted   int // those of them that have changed a forecast
 	sent     int // probes, hedges included
 }
 
@@ -60,10 +63,14 @@ func (p *prober) inquire(now time.Duration, q *inquiry, k keeperChoice) {
 	for _, t := range q.targets {
 		q.claims = append(q.claims, manifest.Claim{Manifest: t.manifest, Judgement: &t.judgement, Key: q.key})
 	}
-	q.payload = p.pruner.AppendRequest(q.payload, q.claims, q.floor)
+	q.payload = p.pruner.AppendHinting(q.payload, q.claims, q.floor, q.hinting)
 	p.probe(now, len(p.inquiries)-1, k)
 	for _, t := range q.targets {
-		t.claimed, t.inquiries = t.claimed|1<<q.key, t.inquiries+1
+		if t.inquiries++; q.hinting == manifest.NoHints {
+			t.claimed, t.tests = t.claimed|1<<q.key, t.tests+int16(one(q.tests))
+		} else {
+			t.hinted |= 1 << q.key
+		}
 	}
 }
 
@@ -161,7 +168,9 @@ func (p *prober) backlog(keeper wire.NodeID) (sum time.Duration) {
 func (p *prober) resolve(q *inquiry) {
 	q.resolved, p.open, p.resolved = true, p.open-1, p.resolved+1
 	for _, t := range q.targets {
-		t.inquiries--
+		if t.inquiries, t.tests = t.inquiries-1, t.tests-int16(one(q.tests)); q.tests && t.tests == 0 {
+			t.hints = nil
+		}
 	}
 }
 
@@ -185,6 +194,7 @@ func (p *prober) onReply(index int, reply *ask.Reply) error {
 	err := p.pruner.Check(q.claims, reply.Payload)
 	if err == nil {
 		p.resolve(q)
+		p.takeHints(q)
 		p.passOn(q)
 	}
 	return err

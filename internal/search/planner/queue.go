@@ -19,7 +19,7 @@ func manifestBound(t *target) int64 { return t.judgement.Bound() }
 // prospect is a target with its bound. It is outranked while that is strictly below the floor of the page.
 type prospect struct {
 	*target
-	// bound is unbounded in a search that outranks nobody. hope is what it would otherwise be, and orders the targets.
+	// bound is unbounded in a search that outranks nobody. hope is what it would otherwise be, or lower by hints, and orders the targets.
 	bound, hope int64
 	// last sorts the target after all others. It is set for a member that is down, when not all targets can be asked.
 	last bool
@@ -82,6 +82,9 @@ func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queu
 func (q *queue) rebound(p *prospect) {
 	if p.bound, p.hope = unbounded, q.boundOf(p.target); q.outranks && !p.rejected {
 		p.bound = p.hope
+	}
+	if len(p.hints) > 0 {
+		p.hope = min(p.hope, p.forecast)
 	}
 }
 
@@ -159,19 +162,12 @@ func (q *queue) left() int { return q.most - q.taken }
 // offers reports whether take would find a target.
 func (q *queue) offers(floor int64) bool { return q.left() > 0 && q.best >= floor }
 
-// contenders counts the waiting targets that a floor does not outrank.
+// contenders counts the waiting targets that a floor does not outrank, nor put in doubt.
 func (q *queue) contenders(floor int64) (n int) {
 	for _, p := range q.waiting {
-		n += one(p.bound >= floor)
+		n += one(p.promises(floor))
 	}
 	return n
-}
-
-// endDeferral lets the proofs that were put off be bought.
-func (q *queue) endDeferral() {
-	for _, p := range q.waiting {
-		p.deferred = false
-	}
 }
 
 // tally counts the targets for a wave that is drawn from some contenders, of which some are certain to be needed.
@@ -183,12 +179,12 @@ func (q *queue) tally(contenders, certain int) pacing.Tally {
 }
 
 // take removes and returns the first n targets that a floor does not outrank and that pass a test, or as many as the
-// limit allows. The test is told how many ready targets are ahead of each. The list is valid until the next call.
+// limit allows. It leaves those whose hints are yet to be tested. The test is told how many ready targets are ahead of each. The list is valid until the next call.
 func (q *queue) take(floor int64, n int, passes func(p prospect, ahead int) bool) []prospect {
 	n, q.chosen = min(n, q.left()), q.chosen[:0]
 	ahead := 0
 	q.waiting = slices.DeleteFunc(q.waiting, func(p prospect) bool {
-		if len(q.chosen) == n || p.bound < floor {
+		if len(q.chosen) == n || p.bound < floor || p.ready() && p.doubted(floor) {
 			return false
 		}
 		p.place = int32(q.taken + ahead)

@@ -52,10 +52,12 @@ func (s *screener) beginRound(now time.Duration) bool {
 		need = atAnyCost
 	}
 	tries := 1
-	if s.consider(tries, need); s.prober.wantsSecondKey(now) {
+	s.consider(tries, need)
+	s.prober.hints = !s.thorough && s.takesHints(left) && slices.ContainsFunc(s.prober.lots, func(l lot) bool { return !s.prober.isFar(now, l) })
+	if s.prober.hints && s.prober.keys() > 1 || s.prober.wantsSecondKey(now) {
 		tries = 2
 	}
-	if deferred := s.deferProofs(now); deferred || tries > 1 {
+	if s.prober.hints || tries > 1 {
 		s.prober.discard()
 		s.consider(tries, need)
 	}
@@ -66,31 +68,8 @@ func (s *screener) consider(tries int, need float64) {
 	for i := range s.targets {
 		if t := &s.targets[i]; t.vouched { // it is silent, and so would be missing
 			s.prober.consider(t, tries, atAnyCost)
-		} else if need > 0 && !t.deferred {
+		} else if need > 0 {
 			s.prober.consider(t, tries, need)
 		}
 	}
-}
-
-// deferProofs leaves all but the best targets of a wide search in an area to be proved once there is a floor, and reports
-// whether it does. Most of them have only old records there, so that the floor outranks them by their manifests alone.
-func (s *screener) deferProofs(now time.Duration) bool {
-	if s.thorough || s.Page.Count || s.Page.Order != query.Newest || !s.prices.Placed || len(s.targets) <= tuned.ProvedAtOnce {
-		return false
-	}
-	var bounds []int64
-	for i := range s.targets {
-		if t := &s.targets[i]; t.judgement.Open != 0 {
-			bounds = append(bounds, t.judgement.Bound())
-		}
-	}
-	if len(bounds) <= tuned.ProvedAtOnce || slices.ContainsFunc(s.prober.lots, func(l lot) bool { return s.prober.isFar(now, l) }) {
-		return false
-	}
-	slices.Sort(bounds)
-	for i := range s.targets {
-		t := &s.targets[i]
-		t.deferred = t.judgement.Open != 0 && !t.vouched && t.judgement.Bound() < bounds[len(bounds)-tuned.FirstProved]
-	}
-	return true
 }

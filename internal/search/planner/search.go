@@ -76,6 +76,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		s.job.stats = new(Stats)
 	}
 	s.job.prices = pacing.Prices{Line: p.cfg.Net.Path(p.cfg.Self), QueryBytes: len(s.job.encoded), Placed: req.Query.Has(query.Intersects, query.Within)}
+	s.job.ofThePast = s.job.shape.Worded && !s.job.prices.Placed && s.pruner.Ends()
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory, tray: s.scratch.tray}, ledger: &s.scratch.ledger, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(now.Mono, s.calls.inbox, req.Linger)
 	if req.Linger {

@@ -54,6 +54,8 @@ type job struct {
 	lag      time.Duration // how long messages waited to be read at the start
 	self     wire.NodeID
 	roster   *roster.Roster
+	// ofThePast says that the search has a word, an end date and no area. Entries tell only a word's last uses apart, so its bounds are loose.
+	ofThePast bool
 
 	net    network
 	shape  pacing.Shape
@@ -78,6 +80,7 @@ func shapeOf(req *Request) pacing.Shape {
 func (j *job) schedule(now time.Duration) pacing.Schedule {
 	s := pacing.Schedule{Shape: j.shape, Began: now, Ends: never, Lag: j.lag}
 	s.Tight = j.prober.keys() <= 1 && !j.Query.Has(query.Prefix, query.IDs, query.Not, query.Property, query.ID)
+	s.Tight = s.Tight && !j.ofThePast
 	j.hasten(now, &s)
 	return s
 }

@@ -47,10 +47,6 @@ func (a *asker) dispatch(now time.Duration, floor int64) time.Duration {
 	case a.lateReady:
 		a.lateReady = false
 	default:
-		if slices.ContainsFunc(a.queue.waiting, func(p prospect) bool { return p.deferred && p.bound >= floor && a.latest(p, 0) <= now+together }) {
-			a.queue.endDeferral()
-			a.buy(now, floor)
-		}
 		a.askFirst(now, &a.page, a.takeDue(now, floor), false)
 	}
 	return now
@@ -67,7 +63,7 @@ func (a *asker) takeFirstWave(now time.Duration, floor int64) []prospect {
 	}
 	n, certain := q.taken, 0
 	for _, p := range q.waiting {
-		ready := p.bound >= floor && p.ready()
+		ready := p.promises(floor) && p.ready()
 		n, certain = n+one(ready), certain+one(ready && p.bound == unbounded)
 	}
 	size := a.times.FirstSize(now, q.tally(n, certain))
@@ -92,10 +88,12 @@ func (a *asker) takeFirstWave(now time.Duration, floor int64) []prospect {
 // widen begins the next wave, unless it is cheaper to get more proofs first.
 func (a *asker) widen(now time.Duration, floor int64) {
 	q := a.queue
-	size := cmp.Or(a.held, a.times.NextSize(now, q.tally(q.contenders(floor), q.contenders(unbounded)), floor != noFloor))
-	if slices.ContainsFunc(q.waiting[:min(size, len(q.waiting))], func(p prospect) bool { return p.deferred && p.bound >= floor }) {
-		q.endDeferral()
+	contenders := q.contenders(floor)
+	if contenders == 0 { // the floor will rise no more
+		a.testHints(now, floor, func(p prospect) bool { return p.doubted(floor) })
+		return
 	}
+	size := cmp.Or(a.held, a.times.NextSize(now, q.tally(contenders, q.contenders(unbounded)), floor != noFloor))
 	if a.buy(now, floor) {
 		return
 	}
@@ -111,7 +109,7 @@ func (a *asker) buy(now time.Duration, floor int64) bool {
 	}
 	need := a.shape.Need(a.queue.contenders(floor))
 	for _, p := range a.queue.waiting {
-		if p.bound >= floor && need > 0 && p.ready() {
+		if p.promises(floor) && need > 0 && p.ready() {
 			a.prober.consider(p.target, 1, need)
 		}
 	}

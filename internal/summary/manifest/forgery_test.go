@@ -132,6 +132,10 @@ func FuzzProofs(f *testing.F) {
 	absent := prunerOf(textQuery("kelp* OR (seal AND erosion)"))
 	mutate.Add(f, requestOf(absent, m))
 	mutate.Add(f, answer(absent, m, o))
+	_, claims := claimsOf(absent, m)
+	hinting := absent.AppendHinting(nil, claims, manifest.NoFloor, manifest.OnlyHints)
+	mutate.Add(f, hinting)
+	mutate.Add(f, must(manifest.Prove(nil, hinting, o)))
 	present := prunerOf(textQuery("kelp* OR (tidewater AND erosion)"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		reply, _ := manifest.Prove(nil, b, o)

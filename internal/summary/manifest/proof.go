@@ -28,7 +28,10 @@ type Claim struct {
 	Manifest  *Manifest
 	Judgement *Judgement
 	Key       int
-	Outcome   tier.Outcome // set by Check
+	// Check sets the rest. A claim that is NotUnderFloor may have a hint.
+	Outcome tier.Outcome
+	Hinted  bool
+	Hint    tier.Hint
 }
 
 // The outcomes of a claim.
@@ -72,9 +75,14 @@ const unconfirmed = 3
 // AppendRequest asks a keeper for the proofs of some claims. Unless floor is NoFloor, it asks only for those that rule the
 // archive out or bring its bound under that rank, and for those of words that must meet others.
 func (p *Pruner) AppendRequest(dst []byte, claims []Claim, floor int64) []byte {
+	return p.AppendHinting(dst, claims, floor, NoHints)
+}
+
+// AppendHinting is AppendRequest for a planner that takes hints.
+func (p *Pruner) AppendHinting(dst []byte, claims []Claim, floor int64, h Hinting) []byte {
 	claims = claims[:min(len(claims), maxClaims)]
 	for dst = wire.AppendFlag(slices.Grow(dst, 64+4*len(claims)), tagMeant, true); len(claims) > 0; {
-		dst = wire.AppendNested(dst, tagProbe, func(dst []byte) []byte {
+		dst = wire.AppendNested(p.appendHinting(dst, claims[0].Key, h), tagProbe, func(dst []byte) []byte {
 			key, before := claims[0].Key, wire.NodeID(0)
 			for dst = p.appendWant(dst, key, floor); len(claims) > 0 && claims[0].Key == key; claims = claims[1:] {
 				if ahead := claims[min(8, len(claims)-1)].Manifest.stack; len(ahead) > 0 {
@@ -135,7 +143,8 @@ type prover struct {
 	claims int        // of this request so far
 	full   int        // the length of the reply at which it stops proving
 
-	tallies bool // the claims at hand want counts
+	tallies bool    // the claims at hand want counts
+	hinting Hinting // or these
 
 	tells bool   // the request has tagMeant
 	meant uint64 // of the stacks that it has vouched for so far
@@ -154,12 +163,14 @@ func ProveWithin(dst, request []byte, layers Layers, bytes int, stop func() bool
 	defer provers.Put(p)
 	defer p.End()
 	p.claims, p.full = 0, len(dst)+min(bytes, maxProofBytes)
-	p.tells, p.meant = false, 0
+	p.hinting, p.want.Beside, p.tells, p.meant = NoHints, entry.Neighbours{}, false, 0
 	f := wire.NewFields(request)
 	for f.Next() {
 		switch f.Tag {
 		case tagMeant:
 			p.tells = f.Flag()
+		case tagHints:
+			p.hinting, p.want.Beside = readHinting(f.Blob())
 		case tagProbe, tagTally:
 			r := wire.NewReader(f.Blob())
 			if p.tallies = f.Tag == tagTally; p.tallies {
@@ -172,6 +183,7 @@ func ProveWithin(dst, request []byte, layers Layers, bytes int, stop func() bool
 				dst = p.proveClaims(dst, stop)
 			}
 			f.Check(r.Done())
+			p.hinting, p.want.Beside = NoHints, entry.Neighbours{}
 		default:
 			f.Unknown()
 		}
@@ -187,7 +199,8 @@ func ProveWithin(dst, request []byte, layers Layers, bytes int, stop func() bool
 
 func (p *prover) readWant(r *wire.Reader) {
 	key, flags := entry.Key(r.Uint64()), r.Int(allFlags)
-	p.want, p.floor = tier.Want{Key: key, Uses: tier.Detail(flags % wantsArea), Until: entry.Whenever}, tier.Floor{Time: entry.Never, Strict: flags&strictFloor != 0}
+	p.want = tier.Want{Key: key, Uses: tier.Detail(flags % wantsArea), Until: entry.Whenever, Beside: p.want.Beside}
+	p.floor = tier.Floor{Time: entry.Never, Strict: flags&strictFloor != 0 || p.hinting != NoHints, Unproved: p.hinting == OnlyHints}
 	if flags&wantsArea != 0 {
 		p.area = cells.ReadArea(r, p.area)
 		p.want.Area = p.area
@@ -275,12 +288,12 @@ func (p *prover) tryClaims(bytes int) bool {
 		for i, c := range claims {
 			run[i] = tier.LookUp{Slice: c.slice, Key: p.want.Key}
 		}
-		p.Warm(run[:len(claims)])
+		p.Warm(run[:len(claims)], !p.tallies && !p.floor.Unproved)
 		for _, c := range claims {
 			if c.from = len(p.proofs); p.tallies {
 				p.proofs, c.state = p.tally(p.proofs, c.slice)
-			} else {
-				p.proofs, c.state = p.Prove(p.proofs, c.slice, &p.want, p.floor)
+			} else if p.proofs, c.state = p.Prove(p.proofs, c.slice, &p.want, p.floor); c.state == NotUnderFloor && p.hinting != NoHints {
+				p.proofs = appendHint(p.proofs, p.Hint)
 			}
 			if c.to = len(p.proofs); p.Missed() {
 				left = append(left, c)
@@ -330,6 +343,9 @@ func (p *Pruner) Check(claims []Claim, reply []byte) (err error) {
 		proof, state := wire.NewReader(r.Take(head>>2)), tier.Outcome(head&3)
 		if i == 0 || c.Key != claims[i-1].Key {
 			w.want = p.want(c.Key)
+		}
+		if c.Hinted = false; state == NotUnderFloor && proof.Len() > 0 {
+			c.Hint, c.Hinted = readHint(&proof)
 		}
 		if c.Outcome = state; state != Proved && state != unconfirmed {
 			continue

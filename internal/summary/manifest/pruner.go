@@ -143,6 +143,9 @@ func (p *Pruner) want(key int) tier.Want {
 	return w
 }
 
+// Ends reports whether the search has an end date.
+func (p *Pruner) Ends() bool { return p.span.End < record.MaxTime }
+
 // Lengths returns, for each key, the bytes of its word. The caller must not change it.
 func (p *Pruner) Lengths() []int { return p.lengths }
 

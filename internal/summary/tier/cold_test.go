@@ -132,7 +132,7 @@ func BenchmarkProof(b *testing.B) {
 			var proof []byte
 			for b.Loop() {
 				w := Want{Key: entry.Key(rng.Uint64()) &^ 3}
-				p.Warm([]LookUp{{in.Slice(w.Key.Slice()), w.Key}})
+				p.Warm([]LookUp{{in.Slice(w.Key.Slice()), w.Key}}, true)
 				proof, _ = p.Prove(proof[:0], in.Slice(w.Key.Slice()), &w, noFloor)
 			}
 		})

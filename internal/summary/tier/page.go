@@ -28,6 +28,8 @@ type Want struct {
 	Area cells.Area
 	// Until is the search's end date, or Whenever. It counts only with an Area.
 	Until int64
+	// Beside is the neighbours that the key must have. Only a Hint goes by them.
+	Beside entry.Neighbours
 }
 
 // Detail says how many blocks of a word's uses are worth opening in each tier.

@@ -31,6 +31,9 @@ const (
 
 // Prover reads the slices at hand, and makes proofs from them. It keeps its memory from one call to the next.
 type Prover struct {
+	// Hint is about the last claim that was NotUnderFloor.
+	Hint Hint
+
 	reader
 	hashing  hasher
 	findings []Finding
@@ -122,6 +125,8 @@ type Floor struct {
 	Time int64
 	// Strict says that a proof is of use only if it shows that every record with the key is earlier.
 	Strict bool
+	// Unproved, with Strict, says that no proof is of use.
+	Unproved bool
 }
 
 // Prove appends a proof of what a slice has of a key. It never waits for the disk: see Missed. The caller calls End.
@@ -131,31 +136,21 @@ func (p *Prover) Prove(dst []byte, s *Slice, w *Want, floor Floor) (_ []byte, ou
 	p.hasher = &p.hashing
 	size := len(dst)
 	sound := p.read(s.Layers, func() {
-		switch {
-		case !p.choose(s, w, floor.Time, floor.Strict):
-		case floor.Strict && p.missed: // its path may not be worth reading
-		case floor.Strict && reaches(p.findings[:len(s.Layers)], w, floor.Time):
-			outcome = NotUnderFloor
-		default:
-			dst, outcome = p.appendProof(dst, s, w.Key), Proved
+		if !p.choose(s, w, floor.Time, floor.Strict) || floor.Strict && p.missed { // its path may not be worth reading
+			return
 		}
+		if floor.Strict {
+			if p.Hint = hintOf(p.findings[:len(s.Layers)], w, floor.Time); floor.Unproved || p.Hint.Latest != entry.Never {
+				outcome = NotUnderFloor
+				return
+			}
+		}
+		dst, outcome = p.appendProof(dst, s, w.Key), Proved
 	})
 	if !sound {
 		return dst[:size], NotHeld
 	}
 	return dst, outcome
-}
-
-// reaches reports whether some findings allow a record that w is about, at a time or later.
-func reaches(findings []Finding, w *Want, time int64) bool {
-	for i := range findings {
-		f := &findings[i]
-		during := func(s entry.Span) bool { return s.End >= time && s.Start <= w.Until }
-		if f.Found && (w.Area == nil || f.Latest >= time && f.Latest != entry.Never) && (w.Uses == NoUses || slices.ContainsFunc(f.Spans, during)) {
-			return true
-		}
-	}
-	return false
 }
 
 // choose finds a key's pages and wanted lists, and which of their parts to open. If whole is set, it leaves all that

@@ -98,7 +98,7 @@ func TestAProofAllowsEachRecordInItsOwnTierWhateverTheKeeperOpens(t *testing.T) 
 				proof, _ := a.prove(w, Floor{Time: [...]int64{entry.Never, end, end + 1e6, entry.Whenever}[rng.IntN(4)]})
 				proved, ok := a.check(proof, w)
 				seen, _ := new(Prover).Look(a.kept[w.Key.Slice()], w)
-				if _, outcome := a.prove(w, Floor{end, true}); !ok || outcome != NotUnderFloor {
+				if _, outcome := a.prove(w, Floor{Time: end, Strict: true}); !ok || outcome != NotUnderFloor {
 					t.Fatalf("seed %d: passed %v, outcome %d", seed, ok, outcome)
 				}
 				for _, f := range []Finding{proved[level], seen[level]} {
@@ -130,7 +130,7 @@ func TestLookingShowsWhatAProofDoes(t *testing.T) {
 		if seen, _ := new(Prover).Look(a.kept[w.Key.Slice()], w); !reflect.DeepEqual(proved, seen) {
 			t.Fatalf("%v: proved %+v, and saw %+v", box, proved, seen)
 		}
-		if _, outcome := a.prove(w, Floor{entrytest.Now, true}); (outcome == Proved) != (proved[0].Latest < entrytest.Now) {
+		if _, outcome := a.prove(w, Floor{Time: entrytest.Now, Strict: true}); (outcome == Proved) != (proved[0].Latest < entrytest.Now) {
 			t.Fatalf("%v: outcome %d for %+v", box, outcome, proved)
 		} else if outcome == Proved {
 			bounded++

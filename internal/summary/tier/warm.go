@@ -14,8 +14,8 @@ type LookUp struct {
 	Key   entry.Key
 }
 
-// Warm prefetches what the proofs of some look-ups will read, in steps, so that their cache misses overlap.
-func (p *Prover) Warm(run []LookUp) {
+// Warm prefetches what some look-ups will read, and their paths if it is told to, in steps, so that their cache misses overlap.
+func (p *Prover) Warm(run []LookUp, paths bool) {
 	for _, u := range run {
 		for _, l := range u.Slice.layers() {
 			cpu.PrefetchStart(l, 128)
@@ -27,8 +27,9 @@ func (p *Prover) Warm(run []LookUp) {
 	for _, u := range run {
 		for i, l := range u.Slice.layers() {
 			l.warm(l.bundleAt(u.Key.First(l.Shape.depth)), 2*bundleSize)
-			l.Shape.Warm()
-			l.warmPath(u.Key, u.Slice.Layers[i+1:])
+			if l.Shape.Warm(); paths {
+				l.warmPath(u.Key, u.Slice.Layers[i+1:])
+			}
 		}
 	}
 	for _, u := range run {

@@ -39,9 +39,10 @@ type Settings struct {
 	// BarrenReplies is how many more barren replies than good hits belie tight bounds.
 	BarrenReplies int
 
-	// Of a search with an area and over ProvedAtOnce targets, only the FirstProved with the best bounds are proved before there is a floor.
-	// That holds only where the keepers are near, since the others' proofs then take one more round.
-	ProvedAtOnce, FirstProved int
+	// A search with over HintedFrom targets gets hints before proofs. With fewer, the second round of probes costs more than it saves.
+	HintedFrom int
+	// If its bounds are loose, and its first floor leaves WideShare of the targets that wait, those are all asked at once.
+	WideShare float64
 
 	// Narrow is the largest wave whose members all send some records.
 	Narrow int
@@ -89,7 +90,7 @@ var Tuned = Settings{
 
 	Leaders: 4, UsualLimit: 10, WordlessWave: 12, TightShare: 0.6, FloorFrom: 20, HungryGrowth: 3,
 	SlowWork: 450 * time.Millisecond, FewUnready: 32, FarBehind: 8, BarrenReplies: 8,
-	ProvedAtOnce: 128, FirstProved: 32,
+	HintedFrom: 128, WideShare: 0.9,
 	Narrow: 64, LaterBodies: 1024, HastyBodies: 4096,
 
 	AskCPU: 200 * time.Microsecond, ProbeCPU: 200 * time.Microsecond, ProofCPU: 12 * time.Microsecond, FarRisk: 600 * time.Microsecond,

@@ -1,0 +1,136 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/summary/manifest"
+)
+
+// A search for the newest among many targets first gets hints from near keepers, in place of proofs. A target's hints give
+// its hope, which orders the asks. One that they put under the floor is in doubt: it is not asked, and neither is it outranked
+// until proofs have borne them out. So proofs are bought only where they spare an ask, and no ask waits for them.
+// Each target's hints are tested once and then forgotten, in time to ask it if they were false.
+
+// takesHints reports whether hints may stand for the first proofs about so many targets.
+func (j *job) takesHints(targets int) bool {
+	return targets > tuned.HintedFrom && j.Page.Order == query.Newest && !j.Page.Count && j.Page.Limit > 0 && j.Since == nil
+}
+
+// hinting returns for which claims a hint will do. With one key and no area, manifests outrank so few that nearly every
+// proof of absence is needed.
+func (p *prober) hinting() manifest.Hinting {
+	switch {
+	case !p.hints:
+		return manifest.NoHints
+	case p.keys() == 1 && !p.prices.Placed:
+		return manifest.HintsIfHeld
+	}
+	return manifest.OnlyHints
+}
+
+// takeHints adds those of a reply to their targets, and renews the forecasts.
+func (p *prober) takeHints(q *inquiry) {
+	changed := false
+	for i, t := range q.targets {
+		if c := &q.claims[i]; c.Hinted && q.hinting != manifest.NoHints && t.claimed&(1<<q.key) == 0 {
+			t.hints = append(t.hints, manifest.Hint{Hint: c.Hint, Key: q.key})
+		}
+		if len(t.hints) > 0 && t.tests == 0 {
+			t.forecast, changed = p.pruner.Forecast(&t.judgement, t.hints), true
+		}
+	}
+	p.hinted += one(changed)
+}
+
+// doubted reports whether a target's hints say that a page with some floor does not need it, and no proof says so yet.
+func (p prospect) doubted(floor int64) bool {
+	return len(p.hints) > 0 && p.hope < p.bound && (p.hope < floor || p.hope == manifest.NoMatch)
+}
+
+// promises reports whether a target may have a record for a page with some floor, by its proofs and its hints.
+func (p prospect) promises(floor int64) bool { return p.bound >= floor && !p.doubted(floor) }
+
+// hintTests is the part of an asker that says when hints are tested.
+type hintTests struct {
+	testAt time.Duration // none is due before this
+	hinted int           // prober.hinted, when that was set
+}
+
+// testDueHints tests the hints that cannot wait for a higher floor. Those are at first the ones that a floor would seldom
+// make needless, or that are often wrong. Last come all others, while a late keeper or a false hint still leaves time for an ask.
+func (a *asker) testDueHints(now time.Duration, floor int64) {
+	if a.hinted != a.prober.hinted {
+		a.hinted, a.testAt = a.prober.hinted, 0
+	}
+	if now < a.testAt {
+		return
+	}
+	last := min(a.times.Ends-a.times.Round()-a.times.Slowest, a.screeningEnds()-2*together)
+	switch first := min(a.times.Ends-a.times.Slowest-tuned.SlowWork, last); {
+	case a.hinted == 0:
+		a.testAt = never
+	case now >= last:
+		a.testAt = now + silenceGap // the floor may still rise over some that are late
+		a.testHints(now, floor, func(p prospect) bool { return p.hope < p.bound && !p.asked || p.doubted(floor) })
+	case now >= first:
+		a.testAt = last
+		a.testHints(now, floor, func(p prospect) bool {
+			return p.doubted(floor) && (!a.prices.Placed || a.pruner().MustMeet(&p.judgement, p.hints, floor))
+		})
+	default:
+		a.testAt = first
+	}
+}
+
+// spareable yields the unheard targets, but for those that are merely late and whose hints say that no proof would spare them.
+func (a *asker) spareable(yield func(*target) bool) {
+	floor := a.page.floor()
+	for _, e := range a.exchanges {
+		needed := len(e.hints) > 0 && e.judgement.Open&^e.hinted == 0 && !e.doubted(floor) && e.reason == "" && !e.silent
+		if e.unheard(floor) && !needed && !yield(e.target) {
+			return
+		}
+	}
+}
+
+func (a *asker) pruner() *manifest.Pruner { return a.prober.pruner }
+
+// testHints buys the proofs that the hints foretell, for the chosen among the targets that have not answered. The hints of
+// those for which none can be had are forgotten.
+func (a *asker) testHints(now time.Duration, floor int64, chosen func(prospect) bool) {
+	var tested []*target
+	under := floor
+	add := func(p prospect) {
+		if len(p.hints) == 0 || p.tests > 0 || !p.contends(floor) || !chosen(p) {
+			return
+		}
+		if tested = append(tested, p.target); !p.doubted(floor) {
+			under = noFloor
+		}
+		for key := range (a.pruner().Decisive(&p.judgement, p.hints, floor, a.prober.order) &^ p.claimed).All() {
+			a.prober.claim(p.target, key, manifest.NoHints, atAnyCost)
+		}
+	}
+	for _, p := range a.queue.waiting {
+		add(p)
+	}
+	for _, e := range a.exchanges {
+		if e.unheard(floor) {
+			add(e.prospect)
+		}
+	}
+	for _, l := range a.prober.lots {
+		l.tests = true
+	}
+	a.prober.buy(now, under, never)
+	if tested = slices.DeleteFunc(tested, func(t *target) bool { return t.tests > 0 }); len(tested) == 0 {
+		a.queue.findBest()
+		return
+	}
+	for _, t := range tested {
+		t.hints = nil
+	}
+	a.rebound()
+}
