@@ -123,7 +123,9 @@ func (b *batch) addLocked(w wanted) bool {
 		return false
 	}
 	to := smallQueue
-	if c.frames.remembers(s) {
+	if how := w.file.outlook.likelihoodOf(w.page); how < Possible {
+		to = certainQueue + queue(how)
+	} else if c.frames.remembers(s) {
 		to = mainQueue
 	}
 	frame, ok := c.takeLocked()
@@ -231,7 +233,11 @@ func (b *batch) end() {
 			c.frames.entered++
 			c.frames.all[p.frame].file, c.frames.all[p.frame].page = p.file.number, p.page
 			c.frames.push(p.queue, p.frame)
-			p.file.slots[p.page].Store(uint64(newSlot(held, p.frame, c.frames.entered)))
+			s := newSlot(held, p.frame, c.frames.entered)
+			if p.queue > mainQueue {
+				s += oneUse
+			}
+			p.file.slots[p.page].Store(uint64(s))
 			continue
 		}
 		clear(c.frame(p.frame))

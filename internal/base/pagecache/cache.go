@@ -36,13 +36,12 @@ type Cache struct {
 	cold  atomic.Int32    // see Cold
 	_     [cacheLine]byte // hits read the fields above, and misses write those below
 
-	mu       sync.Mutex
-	frames   frames
-	files    map[uint32]*File // the open ones, by number
-	opened   uint32
-	expected [Possible]int     // pages of the open files
-	loading  map[uint32]*batch // by frame
-	woken    chan struct{}     // closed once there is anything for Run to do
+	mu      sync.Mutex
+	frames  frames
+	files   map[uint32]*File // the open ones, by number
+	opened  uint32
+	loading map[uint32]*batch // by frame
+	woken   chan struct{}     // closed once there is anything for Run to do
 
 	disk  disk
 	aside chan struct{} // has a token while nothing runs by Reader.Aside

@@ -315,20 +315,38 @@ func TestAColdCacheReadsTheLikeliestPartsIntoItsSpareRoom(t *testing.T) {
 	}
 }
 
-func TestLikelyPagesOutlastOthersIfTheyAllFit(t *testing.T) {
-	for likely, kept := range map[uint64]bool{600: true, 1000: false} {
-		c := New(1200 * PageBytes)
-		w := newTwin(t, c, "direct", 1, 4000*PageBytes)
+func TestExpectedPagesDisplaceOthersWithinTheirQuotaAndOutlastThem(t *testing.T) {
+	for _, likely := range []uint64{500, 2000} {
+		c := New(1600 * PageBytes)
+		w := newTwin(t, c, "direct", 1, 8000*PageBytes)
+		scan := func(from, to int) {
+			for page := from; page < to; page += 20 {
+				w.expect(t, new(Reader), page*PageBytes, 20*PageBytes)
+			}
+		}
+		heldOf := func(from, to uint64) (n uint64) {
+			for page := from; page < to; page++ {
+				if w.Holds(page*PageBytes, 1) {
+					n++
+				}
+			}
+			return n
+		}
+		scan(2000, 4000)
 		w.Expect(func() Forecast { return Forecast{Certain: {{0, 10 * PageBytes}}, Likely: {{0, likely * PageBytes}}} })
-		for page := 1000; page < 4000; page += 20 {
-			w.expect(t, new(Reader), page*PageBytes, 20*PageBytes)
-			c.Preload()
+		c.Preload()
+		scan(4000, 8000)
+		if held := heldOf(0, likely); heldOf(0, 10) != 10 || held < min(likely, 1200-batchPages) || held > 1200 {
+			t.Errorf("%d of %d expected pages are held", held, likely)
 		}
-		if !w.Holds(0, 10*PageBytes) || w.Holds(10*PageBytes, 200*PageBytes) != kept {
-			t.Errorf("with %d likely pages, the wrong ones were kept", likely)
+		if likely > 1200 {
+			continue
 		}
-		if must(0, w.mapping.Close()); c.expected != [Possible]int{} {
-			t.Errorf("%v pages are still expected", c.expected)
+		for range 6 {
+			scan(2000, 8000)
+		}
+		if certain, unused := heldOf(0, 10), heldOf(10, likely); certain != 10 || unused > likely/4 {
+			t.Errorf("in the end it holds %d certain pages, and %d likely ones that nobody used", certain, unused)
 		}
 	}
 }

@@ -137,6 +137,6 @@ func (f *File) close() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.setOutlookLocked(f, outlook{})
+	f.outlook = outlook{}
 	delete(c.files, f.number)
 }

@@ -4,11 +4,17 @@ import "sync/atomic"
 
 // Frames are reused by the rule S3-FIFO (Yang and others, 2023). A new page joins a small queue, and is dropped at its end
 // unless it was used again. Otherwise it moves to the main queue, where each use buys one more pass. A page that comes
-// back soon after it was dropped goes straight there, and one that is likely to be needed (preload.go) gets there unused.
-// So one search that reads thousands of pages displaces few others.
+// back soon after it was dropped goes straight there. So one search that reads thousands of pages displaces few others.
+//
+// A page that is expected (preload.go) joins the queue of its likelihood. Such pages may have most of the frames. Within that
+// quota a certain one stays, and the queue of the likely ones moves slowly, so they go only if searches have no use for them.
 
-// smallShare is the part of the frames that the small queue has.
-const smallShare = 20
+const (
+	// smallShare is the part of the frames that the small queue has.
+	smallShare = 20
+	// likelyPace is about how many times as many pages as the cache holds are judged during one pass of the likely queue.
+	likelyPace = 8
+)
 
 // queue names a list of frames.
 type queue uint8
@@ -18,6 +24,8 @@ const (
 	freeQueue
 	smallQueue
 	mainQueue
+	certainQueue
+	likelyQueue
 	givenBack // it has no memory, and is on no list
 )
 
@@ -39,6 +47,7 @@ type frames struct {
 		first, last uint32
 		len         int
 	}
+	owed    int    // it grows with each page that is judged, until it is the turn of a likely one
 	entered uint32 // pages so far, which stamps their slots
 	dropped uint32 // from the small queue so far, which dates their ghosts
 }
@@ -103,10 +112,7 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 	// Where every page is in use, a search for one that is not would hold the lock for several passes over all.
 	const mostSpared = 256
 	for spared := 0; ; spared++ {
-		from := mainQueue
-		if fs.ends[smallQueue].len > fs.size/smallShare || fs.ends[mainQueue].len == 0 {
-			from = smallQueue
-		}
+		from := fs.nextQueue()
 		if n = fs.ends[from].first; n == noFrame {
 			return 0, false
 		}
@@ -114,8 +120,6 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 		at := c.slotOf(n)
 		s := slot(at.Load())
 		switch {
-		case from == smallQueue && spared < mostSpared && c.favoursLocked(n):
-			at.Store(uint64(s&^usesMask | oneUse))
 		case s.uses() > 0 && from == smallQueue && spared < mostSpared:
 			at.Store(uint64(s &^ usesMask))
 		case s.uses() > 0 && spared < mostSpared:
@@ -128,8 +132,29 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 			at.Store(uint64(absent))
 			return n, true
 		}
-		fs.push(mainQueue, n)
+		fs.push(max(from, mainQueue), n)
 	}
+}
+
+// quotaLeft returns how many more expected pages may be kept, which is negative if there are too many.
+func (fs *frames) quotaLeft() int {
+	return fs.limit/4*3 - fs.ends[certainQueue].len - fs.ends[likelyQueue].len
+}
+
+// nextQueue returns the queue whose first page is to be judged.
+func (fs *frames) nextQueue() queue {
+	small, main := fs.ends[smallQueue].len, fs.ends[mainQueue].len
+	full := fs.quotaLeft() < 0 || small+main == 0
+	switch fs.owed += fs.ends[likelyQueue].len; {
+	case fs.ends[likelyQueue].len > 0 && (full || fs.owed >= likelyPace*fs.limit):
+		fs.owed = 0
+		return likelyQueue
+	case full:
+		return certainQueue
+	case small > fs.size/smallShare || main == 0:
+		return smallQueue
+	}
+	return mainQueue
 }
 
 // remembers reports whether a slot is the ghost of a page that left the small queue lately.
@@ -161,7 +186,7 @@ func (c *Cache) giveBackLocked(from, end int) {
 		case noQueue:
 			giveBack(c.arena, run*PageBytes, i*PageBytes)
 			run = i + 1
-		case smallQueue, mainQueue:
+		case smallQueue, mainQueue, certainQueue, likelyQueue:
 			c.slotOf(n).Store(uint64(absent))
 			clear(c.frame(n))
 			fallthrough

@@ -7,9 +7,9 @@ import (
 
 // A cache that starts empty takes tens of thousands of searches to fill, a few pages at a time. Even then most pages are
 // used too seldom for their uses to tell which are worth their frames. So a file says which of its parts searches are likely
-// to need. While there are frames to spare, those are read in large requests, and displace nothing. That need not wait for
-// searches: a large file that the kernel does not hold is read in while the process is idle, if memory is plentiful.
-// The likelier ones are also kept longer than other pages, if all of them fit.
+// to need, and those are read in large requests. The certain and the likely ones may displace other pages, within their quota
+// (frames.go), and the rest take only frames that are spare. That need not wait for searches: a large file that the kernel
+// does not hold is read in while the process is idle, if memory is plentiful.
 
 // Likelihood is how likely searches are to need a part of a file.
 type Likelihood uint8
@@ -41,49 +41,28 @@ func (f *File) Expect(forecast func() Forecast) {
 
 // outlook is what is expected of a file. The cache's lock guards it.
 type outlook struct {
-	forecast func() Forecast // until it is called
-	unread   Forecast
-	// likelihoods has one for each page, once there is a forecast, and pages counts those that are more than Possible.
-	likelihoods []Likelihood
-	pages       [Possible]int
+	forecast    func() Forecast // until it is called
+	unread      Forecast
+	likelihoods []Likelihood // of each page, once there is a forecast
 }
 
 func newOutlook(forecast Forecast, pages int) outlook {
-	o := outlook{unread: forecast, likelihoods: make([]Likelihood, pages)}
-	for i := range o.likelihoods {
-		o.likelihoods[i] = Possible
-	}
+	o := outlook{unread: forecast, likelihoods: slices.Repeat([]Likelihood{Possible}, pages)}
 	for how := range Possible {
 		for _, p := range forecast[how] {
 			for page := p.At / PageBytes; page < min(pageCount(p.End), uint64(pages)); page++ {
-				if o.likelihoods[page] == Possible {
-					o.likelihoods[page] = how
-					o.pages[how]++
-				}
+				o.likelihoods[page] = min(o.likelihoods[page], how)
 			}
 		}
 	}
 	return o
 }
 
-func (c *Cache) setOutlookLocked(f *File, o outlook) {
-	for how := range Possible {
-		c.expected[how] += o.pages[how] - f.outlook.pages[how]
+func (o *outlook) likelihoodOf(page uint32) Likelihood {
+	if o.likelihoods == nil {
+		return Possible
 	}
-	f.outlook = o
-}
-
-// favoursLocked reports whether a frame's page is to be kept longer than its uses warrant.
-func (c *Cache) favoursLocked(n uint32) bool {
-	frame := &c.frames.all[n]
-	all, pages := c.files[frame.file].outlook.likelihoods, 0
-	if all == nil || all[frame.page] == Possible {
-		return false
-	}
-	for _, more := range c.expected[:all[frame.page]+1] {
-		pages += more
-	}
-	return pages <= c.frames.limit/4*3
+	return o.likelihoods[page]
 }
 
 // While searches are behind, the preload starts a batch once in preloadStep, and has up to preloadDepth under way. It is what
@@ -174,7 +153,7 @@ func (c *Cache) forecastOne(a appetite) bool {
 			o := newOutlook(forecast(), len(f.slots))
 			f.disk.Release()
 			if c.mu.Lock(); !f.closed.Load() {
-				c.setOutlookLocked(f, o)
+				f.outlook = o
 			}
 			return true
 		}
@@ -188,7 +167,9 @@ func (c *Cache) wantExpected(r *Reader, a appetite) *File {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if fs := &c.frames; fs.limit-fs.size+fs.ends[freeQueue].len < 2*batchPages {
-		return nil
+		if a.upTo = min(a.upTo, Possible); fs.quotaLeft() < batchPages {
+			return nil
+		}
 	}
 	for how := range a.upTo {
 		for _, f := range c.files {

@@ -106,18 +106,18 @@ func (s *searcher) warmTerms(parts []candidate) {
 		if step == 1 && cold {
 			segments = slices.DeleteFunc(segments, s.plan.root.lacksTermIn)
 		}
+		if step == termSteps-1 && (!cold || s.scoutAll(segments)) {
+			return
+		}
 		for _, seg := range segments {
 			for _, c := range conditions {
 				if c.op == opTerm {
 					seg.warmTerm(c.key, step)
-				} else if c.op == opPrefix && step == termSteps-2 && cold && seg.termBlocks() > 0 {
-					seg.warmBlock(seg.blockOf(c.key.text))
+				} else if c.op == opPrefix && cold && seg.termBlocks() > 0 {
+					seg.warmPrefix(c.key.text, step)
 				}
 			}
 		}
-	}
-	if cold {
-		s.scoutAll(segments)
 	}
 }
 

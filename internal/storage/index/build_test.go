@@ -92,6 +92,7 @@ func TestABuildHasEveryUseOfEveryTermWhereverItsChunksEnd(t *testing.T) {
 	for seed := range uint64(12) {
 		features, records := oddFeatures(seed, []int{9, 1, 300, 1500}[seed%4])
 		setFor(t, &chunkUses, []int{1 << 19, 40, 3000}[seed%3])
+		setFor(t, &termBatchBytes, []int{1, 1 << 20, 500, 1 << 20, 5000}[seed%5])
 		setFor(t, &queueBytes, 1+int(seed)*1000)
 		var built, written bytes.Buffer
 		var by Byproducts

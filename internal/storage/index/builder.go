@@ -30,6 +30,7 @@ type builder struct {
 	boxes    []geo.Box     // likewise
 	leafIDs  []Key         // likewise, without their text; ids and idFilter take them once their lines have been fetched
 	ticks    []byte
+	fine     []byte // the fine ticks
 	pins     []byte
 	ids      table
 	idFilter idFilter
@@ -70,8 +71,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		ids:      newTable(docs),
 		idFilter: emptyIDFilter(docs),
 	}
-	b.terms = newDictionary(&b.out)
-	b.terms.outline = &b.outline
+	b.terms = dictionary{out: &b.out, outline: &b.outline}
 	for _, d := range derived {
 		section := d.Start(docs)
 		if columns, ok := section.(*columnsWriter); ok {
@@ -151,6 +151,7 @@ func (b *builder) closeLeaf() {
 	b.leafIDs = b.leafIDs[:0]
 	leaf := &b.leaves[(b.layout.Docs-1)>>leafBits]
 	b.ticks, b.pins = appendTicks(b.ticks, b.spans, leaf.spans), appendPins(b.pins, b.boxes, leaf)
+	b.fine = appendFineTicks(b.fine, b.spans, leaf.spans)
 	b.spans, b.boxes = b.spans[:0], b.boxes[:0]
 }
 
@@ -201,10 +202,13 @@ func (b *builder) endSection(name string, version uint64) {
 // term.
 func (b *builder) finish() error {
 	b.terms.finish(&b.layout.termsHead)
-	b.endSection(termsSection, words.Version)
+	b.endSection(postingsSection, words.Version)
 	if int(b.layout.Docs) >= leastLastingDocs {
 		b.lasting.write(&b.out)
 		b.endSection(lastingSection, lastingVersion)
+		b.out.align()
+		b.out.write(b.fine)
+		b.endSection(fineTicksSection, fineTicksVersion)
 	}
 	if err := b.writeDescription(); err != nil {
 		return err

@@ -37,7 +37,7 @@ type cursor struct {
 func (c *cursor) reset(s *reader, l list) {
 	c.blockWindow.stream.hurries, c.positionWindow.stream.hurries = false, false
 	c.shared, c.apart, c.unread = nil, s.layout.packed(), extent{}
-	c.skipWindow.list, c.blockWindow.list, c.positionWindow.list = l.extent, l.extent, l.extent
+	c.skipWindow.list, c.blockWindow.list, c.positionWindow.list = l.extent, l.extent, l.positions
 	c.pages, c.list, c.blocks, c.next, c.i, c.n, c.warmed = &s.pages, l, 0, 0, 0, 0, 0
 }
 
@@ -249,9 +249,9 @@ func (c *cursor) before(doc uint32) int { return cpu.CountBelow(&c.docs, c.n, do
 // blockPositions returns the positions of the docs of the block that have not been passed.
 func (c *cursor) blockPositions() []byte {
 	if e := c.unread; e.Len >= longBlock {
-		c.shared, c.positions = c.pages.readShared(c.list.At+e.At, e.Len)
+		c.shared, c.positions = c.pages.readShared(c.list.positions.At+e.At, e.Len)
 	} else if e.Len > 0 {
-		c.positions = c.pages.read(&c.positionWindow, c.list.At+e.At, e.Len)
+		c.positions = c.pages.read(&c.positionWindow, c.list.positions.At+e.At, e.Len)
 	}
 	c.unread.Len = 0
 	return c.positions

@@ -25,8 +25,8 @@ import (
 //	+----------------------+  -+
 //	| section "id filter"  |  idfilter.go; a segment may lack it
 //	+----------------------+  -+
-//	| postings, terms      |   |  postings.go, terms.go
-//	| term keys, blocks    |  section "terms"
+//	| postings, terms      |   |  postings.go, dictionary.go
+//	| term keys, blocks    |  section "postings"
 //	| term table           |   |
 //	+----------------------+  -+
 //	| other sections       |  lasting.go, audience.go, written.go, bounds.go, outline.go, and those of sections.go
@@ -60,8 +60,9 @@ const (
 	recordsSection, recordsVersion = "records", 2
 	// fixedRecords is the version whose entries have 22 bytes.
 	fixedRecords = 1
-	// The version of termsSection is that of the tokenizer.
-	termsSection = "terms"
+	// A segment has its terms in one of these, whose version is that of the tokenizer. Releases up to 0.5.0 wrote termsSection.
+	// They take a segment with the other to have no terms, and derive their own.
+	postingsSection, termsSection = "postings", "terms"
 )
 
 // The fields of the directory, and of each entry in it.
@@ -86,6 +87,7 @@ type layout struct {
 	format       uint32
 	copied       bool // the footer is there twice
 	badFooter    bool // one of those two is damaged, or both
+	nearLists    bool // it has postingsSection
 	ParitySum    uint32
 	recordsHead
 	termsHead
@@ -121,7 +123,7 @@ func (l *layout) head(name string) any {
 	switch name {
 	case recordsSection:
 		return &l.recordsHead
-	case termsSection:
+	case postingsSection, termsSection:
 		return &l.termsHead
 	}
 	return nil
@@ -133,6 +135,14 @@ func (l *layout) section(name string) sectionEntry {
 		return l.sections[i]
 	}
 	return sectionEntry{}
+}
+
+// terms returns the section that has the terms.
+func (l *layout) terms() sectionEntry {
+	if l.nearLists {
+		return l.section(postingsSection)
+	}
+	return l.section(termsSection)
 }
 
 // footer encodes the directory and what follows it.
@@ -316,7 +326,7 @@ func (l *layout) readEntry(entry []byte) error {
 		_, err := binary.Decode(encoded, le, head)
 		f.Check(err)
 	}
-	l.sections = append(l.sections, e)
+	l.sections, l.nearLists = append(l.sections, e), l.nearLists || e.name == postingsSection
 	return f.Err()
 }
 

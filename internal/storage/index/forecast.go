@@ -16,24 +16,20 @@ func (s *Segment) forecast() (f pagecache.Forecast) {
 	}
 	l := &s.layout
 	ticks := min(uint64(leaves(l.Docs))*tickBytes, l.Ticks.Len)
-	for _, e := range [...]extent{l.Book, l.Groups, l.Tree, {l.Ticks.At, ticks}, l.section(idFilterSection).extent, l.TermIndex, l.TermKeys, l.TermTable} {
+	for _, e := range [...]extent{l.Book, l.Groups, l.Tree, {l.Ticks.At, ticks}, s.fineTicks, l.section(idFilterSection).extent, l.TermIndex, l.TermKeys, l.TermTable} {
 		add(pagecache.Certain, e)
 	}
-	add(pagecache.Likely, extent{l.Ticks.At + ticks, l.Ticks.Len - ticks})
-	terms := l.section(termsSection).extent
-	add(pagecache.Possible, terms)
-	// A rare word is sought in every segment that may have it, and its list lies with its block. Long lists are read in parts.
-	const likelyRun = 12 << 10
-	r, end := read.of(s), terms.At
+	add(pagecache.Possible, extent{l.Ticks.At + ticks, l.Ticks.Len - ticks})
+	r := read.of(s)
 	r.pages.want(l.TermIndex)
-	for i := range r.termBlocks() {
-		b := r.pages.read(&r.pages.terms, r.indexAt(i), blockIndexBytes)
-		block := extent{le.Uint64(b), uint64(le.Uint32(b[8:]))}
-		if block.At+block.Len-end <= likelyRun {
-			block = extent{end, block.At + block.Len - end}
+	for i, end := 0, uint64(0); l.nearLists && i < r.termBlocks(); i++ {
+		block, near := r.blockAt(i)
+		if block.At != end { // it is the first of a batch
+			add(pagecache.Likely, extent{near, block.At - near})
 		}
-		add(pagecache.Likely, block)
+		add(pagecache.Certain, block)
 		end = block.At + block.Len
 	}
+	add(pagecache.Possible, l.terms().extent)
 	return f
 }

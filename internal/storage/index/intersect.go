@@ -90,7 +90,7 @@ func countBoth(a, b []uint64) (n int) {
 func (s *searcher) intersect(lists []*cursor, leaf, end uint32, d doubts, settled bool) {
 	rarest, last := lists[0], end<<leafBits-1
 	for leaf = s.inside.nextLeaf(leaf, end); leaf < end && rarest.seek(leaf<<leafBits) <= last; leaf = s.inside.nextLeaf(leaf, end) {
-		s.scoutFrom(leaf, d)
+		s.readAhead(leaf)
 		docs := rarest.docs[rarest.i:rarest.n]
 		if docs[len(docs)-1] > last {
 			docs = rarest.docs[rarest.i:rarest.before(last+1)]

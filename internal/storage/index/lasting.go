@@ -33,10 +33,11 @@ func (w *lastingWriter) add(doc uint32, reach byte) {
 }
 
 func (w *lastingWriter) write(out *pageWriter) {
-	lists, sizes := listWriter{out: out}, make([]byte, cpu.GapSlack)
+	var lists listEncoder
+	sizes := make([]byte, cpu.GapSlack)
 	for _, docs := range w {
-		l := lists.write(&termPostings{docs: docs})
-		sizes = le.AppendUint32(le.AppendUint32(sizes, l.docs), uint32(l.Len))
+		e := out.write(lists.append(nil, &termPostings{docs: docs}))
+		sizes = le.AppendUint32(le.AppendUint32(sizes, uint32(len(docs))), uint32(e.Len))
 	}
 	out.write(sizes)
 }
@@ -46,7 +47,7 @@ func (s *reader) lastingList(n int) (l list) {
 	e := s.layout.section(lastingSection)
 	l.At = e.At
 	for sizes := range slices.Chunk(s.pages.read(&s.pages.brief, e.At+e.Len-sizesLen, sizesLen)[:8*(n+1)], 8) {
-		l = list{extent{l.At + l.Len, uint64(le.Uint32(sizes[4:]))}, le.Uint32(sizes)}
+		l = list{extent: extent{l.At + l.Len, uint64(le.Uint32(sizes[4:]))}, docs: le.Uint32(sizes)}
 	}
 	return l
 }

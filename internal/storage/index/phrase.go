@@ -61,22 +61,24 @@ func (c *condition) maskByRarest(leaf uint32, want uint64, exact *searcher) uint
 		}
 		var own spots
 		kid.cursor.spot(leaf, &own)
-		before, after, distance := &anchors, &own, slices.Index(c.kids, kid)-slices.Index(c.kids, rarest)
-		if distance < 0 {
-			before, after, distance = after, before, -distance
-		}
-		want = keep(0, want, func(doc uint32) bool {
-			reach := before.at[doc]
-			for range min(distance, 64) {
-				reach |= bits.RotateLeft64(reach, 1)
-			}
-			return reach&after.at[doc] != 0
-		})
+		distance := slices.Index(c.kids, kid) - slices.Index(c.kids, rarest)
+		want = keep(0, want, func(doc uint32) bool { return mayBeApart(anchors.at[doc], own.at[doc], distance) })
 	}
 	if want == 0 {
 		return 0
 	}
 	return exact.binder.withPhrase(c, leaf, want, exact)
+}
+
+// mayBeApart reports whether two words with those spots can be in a phrase that has the second so many words after the first.
+func mayBeApart(first, second uint64, distance int) bool {
+	if distance < 0 {
+		first, second, distance = second, first, -distance
+	}
+	for range min(distance, 64) {
+		first |= bits.RotateLeft64(first, 1)
+	}
+	return first&second != 0
 }
 
 // spot records where the word is in each doc of a leaf. The cursor must be at its first doc in that leaf. Unlike

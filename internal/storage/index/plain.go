@@ -27,7 +27,7 @@ func (seg *reader) plainDocs(poll *poller) set {
 
 // findPlain looks through the next leaf, if there is one, and returns the plain docs so far.
 func (seg *reader) findPlain() (_ set, more bool) {
-	p, tokenizer := &seg.plain, seg.layout.section(termsSection).version
+	p, tokenizer := &seg.plain, seg.layout.terms().version
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.leaves == leaves(seg.layout.Docs) {

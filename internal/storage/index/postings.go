@@ -8,12 +8,12 @@ import (
 // A postings list has the docs that hold a term, as gaps, and where each holds it.
 //
 //	up to 64 docs:  | gap uvarint ... | positions |
-//	more:           | positions | block ... | (last doc u32, end of block u32) ... | blocks u32 |
+//	more:           | block ... | (last doc u32, end of block u32) ... | blocks u32 |   and elsewhere   | positions |
 //	block:          | docs u8 | width u8 | start of its positions uvarint | their length uvarint | gaps, width bits each |
 //	positions:      for each doc, one or more uvarints: gap<<1 | another follows
 //
-// A block ends at the first leaf boundary after 64 docs, so a leaf's mask always
-// comes from one block. Tags have no positions. Before format 5, a block had its positions after its gaps.
+// A block ends at the first leaf boundary after 64 docs, so a leaf's mask always comes from one block. Tags have no
+// positions. dictionary.go says where lists and positions lie. Before format 5, a block had its positions after its gaps.
 const (
 	shortList    = 64
 	maxBlockDocs = shortList + leafDocs
@@ -23,7 +23,8 @@ const (
 // list is where a term's postings are. The zero value has no docs.
 type list struct {
 	extent
-	docs uint32
+	positions extent // if it has blocks
+	docs      uint32
 }
 
 // isTag tells tags, which start with a control character, from words.
@@ -35,30 +36,23 @@ type termPostings struct {
 	positions []byte
 }
 
-// listWriter writes one list after another.
-type listWriter struct {
-	out           *pageWriter
-	skips, blocks []byte
-}
+// listEncoder encodes one list after another.
+type listEncoder struct{ skips []byte }
 
-func (w *listWriter) write(p *termPostings) list {
-	at := w.out.offset()
+// append appends a list. If that has blocks, their positions are left to the caller.
+func (e *listEncoder) append(b []byte, p *termPostings) []byte {
 	if len(p.docs) > shortList {
-		w.writeBlocks(p)
-		w.out.narrow(w.out.offset()-at, "the postings of one term")
-	} else {
-		b, floor := w.out.buf, uint32(0)
-		for _, doc := range p.docs {
-			b, floor = binary.AppendUvarint(b, uint64(doc-floor)), doc+1
-		}
-		b = append(b, p.positions...)
-		w.out.buf = b
+		return e.appendBlocks(b, p)
 	}
-	return list{extent{at, w.out.offset() - at}, uint32(len(p.docs))}
+	floor := uint32(0)
+	for _, doc := range p.docs {
+		b, floor = binary.AppendUvarint(b, uint64(doc-floor)), doc+1
+	}
+	return append(b, p.positions...)
 }
 
-func (w *listWriter) writeBlocks(p *termPostings) {
-	b, skips, floor, passed := w.blocks[:0], w.skips[:0], uint32(0), 0
+func (e *listEncoder) appendBlocks(b []byte, p *termPostings) []byte {
+	start, skips, floor, passed := len(b), e.skips[:0], uint32(0), 0
 	for docs := p.docs; len(docs) > 0; {
 		n, size := min(len(docs), shortList), 0
 		for n < len(docs) && docs[n]>>leafBits == docs[n-1]>>leafBits {
@@ -69,13 +63,11 @@ func (w *listWriter) writeBlocks(p *termPostings) {
 		}
 		width := gapWidth(docs[:n], floor)
 		b = appendGaps(appendUvarint(appendUvarint(append(b, byte(n), byte(width)), passed), size), docs[:n], floor, width)
-		skips = le.AppendUint32(le.AppendUint32(skips, docs[n-1]), uint32(len(b)))
+		skips = le.AppendUint32(le.AppendUint32(skips, docs[n-1]), uint32(len(b)-start))
 		floor, docs, passed = docs[n-1]+1, docs[n:], passed+size
 	}
-	w.blocks, w.skips = b, le.AppendUint32(skips, uint32(len(skips)/skipBytes))
-	w.out.write(p.positions)
-	w.out.write(w.blocks)
-	w.out.write(w.skips)
+	e.skips = le.AppendUint32(skips, uint32(len(skips)/skipBytes))
+	return append(b, e.skips...)
 }
 
 // gapWidth returns the bits of the widest gap. Floor is the lowest doc that could have come first.

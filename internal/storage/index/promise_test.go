@@ -1,6 +1,8 @@
 package index
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/base/pagecache"
@@ -64,17 +66,27 @@ func TestAColdPageReadsLittleMoreThanItsHits(t *testing.T) {
 	}
 }
 
-func TestAForecastHasEveryBlockOfTerms(t *testing.T) {
+func TestAForecastHasEveryTermAndTheDocsOfTheRarerOnes(t *testing.T) {
+	setFor(t, &termBatchBytes, 4000)
 	a := new(archive)
-	s := openOnDisk(t, a.write(newMaker(38).records(20_000), nil))
-	f := s.forecast()
-	for block, r := 0, s.wary(); block < r.termBlocks(); block++ {
-		at, covered := r.pages.uint64(r.indexAt(block)), false
-		for _, p := range f[pagecache.Likely] {
-			covered = covered || p.At <= at && at < p.End
-		}
-		if !covered {
-			t.Fatalf("block %d is not among %v", block, f)
+	records := newMaker(38).records(nearDocs + 1)
+	for _, r := range records {
+		r.Text = strings.TrimSpace("everywhere " + r.Text)
+	}
+	s := openOnDisk(t, a.write(records, nil))
+	f, r := s.forecast(), s.wary()
+	has := func(how pagecache.Likelihood, e extent) bool {
+		return slices.ContainsFunc(f[how], func(p pagecache.Part) bool { return p.At <= e.At && e.At+e.Len <= p.End })
+	}
+	for i := range r.termBlocks() {
+		if block, _ := r.blockAt(i); !has(pagecache.Certain, block) {
+			t.Fatalf("block %d is not among %v", i, f)
 		}
 	}
+	for terms := r.termsFrom(0, nil); terms.next(); {
+		if l := terms.list; has(pagecache.Likely, l.extent) != (l.docs <= nearDocs) {
+			t.Fatalf("%s has %d docs at %v, and the forecast is %v", terms.term, l.docs, l.extent, f)
+		}
+	}
+	checkDocs(t, s, a.records[0])
 }

@@ -54,7 +54,7 @@ func (d *rederiver) closeRun() {
 	uses := d.open.count
 	file.Grow(uses * 11 / 4) // a little more than most text takes
 	out, run := pageWriter{w: &file}, new(Segment)
-	terms := newDictionary(&out)
+	terms := dictionary{out: &out}
 	d.open.write(&terms)
 	terms.finish(&run.layout.termsHead)
 	if out.flush(len(out.buf)); out.err != nil {
@@ -67,7 +67,7 @@ func (d *rederiver) closeRun() {
 			d.builder.out.fail(err)
 		}
 	}
-	run.layout.format = Version
+	run.layout.format, run.layout.nearLists = Version, true
 	run.body = newBody(data, out.sums)
 	d.runs = append(d.runs, &input{reader: run.wary(), end: exhausted})
 }

@@ -1,192 +1,215 @@
 package index
 
-import "slices"
-
-// An AND or a phrase goes by its rarest word, whose docs send seeks all over the list of the next rarest. Out of memory each
-// seek would wait for its skip, its block and its positions in turn. A scout runs ahead with cursors of its own, and takes
-// many docs through each of those steps together. Only speed depends on it.
-
-const (
-	// A scout takes leastScouted docs at first, since the page may soon be full, and then twice as many each time.
-	leastScouted, mostScouted = 16, 256
-	// Where the rarest word has a doc for each denseBytes of the other's list, both are read through and not scouted.
-	denseBytes = 2 << 10
-	scoutSteps = 3
+import (
+	"cmp"
+	"slices"
 )
 
+// An AND or a phrase goes by its rarest word, whose docs send seeks all over the lists of the others. Out of memory each
+// seek would wait for its skip, its block and its positions in turn. A scout runs ahead with cursors of its own. In one
+// outing it takes many docs of the rarest word, and sifts them by the other words, in steps that each wait for the disk
+// once. It keeps every doc that may match, and few others, and the walk visits only those. scouting.go says when it goes.
+
+const (
+	// mostScoutedWords is how many of a search's words a scout has. It tries the first soloWords one at a time, since each
+	// leaves far fewer docs for the next, and then the others together.
+	mostScoutedWords, soloWords = 8, 3
+	// An outing looks at up to mostScouted docs, and is meant to read no more than outingPages.
+	leastScouted, mostScouted, outingPages = 16, 1 << 14, 384
+	// A part of a list is read whole if it has a doc to be tested for each denseBytes.
+	denseBytes = 16 << 10
+)
+
+// scout has the words of one search in one segment.
 type scout struct {
-	seg          *reader
-	rare, common cursor
-	docs         []scouted
-	until        uint32 // the docs before it have been taken
-	out          bool   // in the bound segment
-	reads        int    // of the search, when they were
+	seg      *reader // nil if it is free
+	phrase   bool
+	counting bool        // the search did, when it started
+	words    []scoutWord // the rarest first
+	size     int         // of the next outing
+
+	docs   []uint32 // that are left of the last outing
+	timed  bool     // they have been sifted by time
+	passed int      // how many of them the walk has passed
+	until  uint32   // the docs before it have been taken
+
+	cursor  cursor
+	windows [2]window // for the positions of the rarest word, and of another
 }
 
-// scouted is a doc of the rarest word, with the place of its positions.
-type scouted struct {
-	doc       uint32
-	positions extent
+// scoutWord is a term that every match has.
+type scoutWord struct {
+	list
+	place int // in the phrase
+	found []spotPair
 }
 
-func (k *scout) start(seg *reader, rare, common list) {
-	k.rare.reset(seg, rare)
-	k.common.reset(seg, common)
-	k.seg, k.docs, k.until = seg, k.docs[:0], 0
+// spotPair says where a doc has the positions of the rarest word, and of another.
+type spotPair struct {
+	doc   uint32
+	spots [2]docSpots
 }
 
-// step takes the first n docs that are inTime, from some doc on, through one step.
-func (k *scout) step(s *searcher, step int, from uint32, n int) {
-	rare, common := &k.rare, &k.common
-	switch p := rare.pages; step {
-	case 0:
-		k.docs, k.until = k.docs[:0], from
-		for d := s.allDoubts(); len(k.docs) < n; k.until++ {
-			if k.until = rare.seek(k.until); k.until == exhausted || s.poll.step() {
-				break
-			}
-			if s.inTime(k.seg, k.until>>leafBits, bitOf(k.until), d) != 0 {
-				k.docs = append(k.docs, scouted{k.until, extent{rare.list.At + rare.unread.At, rare.unread.Len}})
-			}
+// docSpots says where the positions of a doc are: among those of its block, after those of so many docs.
+type docSpots struct {
+	at           uint64
+	len, earlier uint32
+}
+
+// docSpots returns those of the current doc. No positions of its block may have been read.
+func (c *cursor) docSpots() docSpots {
+	if c.list.docs <= shortList {
+		return docSpots{c.list.At + c.list.Len - uint64(len(c.positions)), uint32(len(c.positions)), uint32(c.i)}
+	}
+	return docSpots{c.list.positions.At + c.unread.At, uint32(c.unread.Len), uint32(c.i)}
+}
+
+// start readies the scout for the terms among the kids of an AND or a phrase, whose lists listOf gives.
+func (k *scout) start(seg *reader, c *condition, listOf func(*condition) list) {
+	k.words = k.words[:0]
+	for place, kid := range c.kids {
+		if n := len(k.words); kid.op == opTerm {
+			k.words = slices.Grow(k.words, 1)[:n+1]
+			k.words[n].list, k.words[n].place = listOf(kid), place
 		}
-		if len(k.docs) > 0 && common.list.docs > shortList && common.blocks == 0 {
-			common.readEnd()
-			p.want(extent{common.skips, uint64(common.blocks) * skipBytes})
+	}
+	slices.SortStableFunc(k.words, func(a, b scoutWord) int { return cmp.Compare(a.docs, b.docs) })
+	k.words = k.words[:min(len(k.words), mostScoutedWords)]
+	k.seg, k.phrase, k.docs, k.passed, k.until = seg, c.op == opPhrase, k.docs[:0], 0, 0
+	for i := range k.windows {
+		k.windows[i].bytes = k.windows[i].bytes[:0]
+	}
+}
+
+// open returns the scout's cursor, at the start of a word's list.
+func (k *scout) open(w *scoutWord) *cursor {
+	k.cursor.reset(k.seg, w.list)
+	return &k.cursor
+}
+
+// odds is the chance that a doc of the rarest word matches, if words have nothing to do with each other.
+func (k *scout) odds() float64 {
+	odds, among := 1.0, float64(k.seg.layout.Docs)
+	if k.phrase {
+		among = max(among, float64(k.seg.layout.Words))
+	}
+	for i := 1; i < len(k.words); i++ {
+		odds *= float64(k.words[i].docs) / among
+	}
+	return odds
+}
+
+// pagesEach is about how many pages the next rarest word takes to test one doc, if many in a row are tested.
+func (k *scout) pagesEach() float64 {
+	next := k.words[1].list
+	return min(float64(next.Len+uint64(bit(k.phrase))*next.positions.Len)/pageBytes/float64(k.words[0].docs), 2)
+}
+
+// outing takes the docs that some scouts have just taken through each step, in all before the next.
+func (s *searcher) outing(scouts []scout) {
+	for from, to := 1, 2; from < mostScoutedWords; from, to = to, to+1 {
+		if to > soloWords {
+			to = mostScoutedWords
 		}
-	case 1:
-		next := common.next
-		for _, at := range k.docs {
-			if common.blocks > 0 && common.next >= 0 {
-				if common.next = common.findBlock(at.doc); common.next < common.blocks {
-					_, _, start, end := common.about(common.next)
-					p.want(extent{common.first + uint64(start), uint64(end - start)})
+		each := func(step func(*scout, *scoutWord)) {
+			for i := range scouts {
+				k := &scouts[i]
+				for w := from; w < min(to, len(k.words)) && len(k.docs) > 0 && !s.poll.spend(1+len(k.docs)/16); w++ {
+					step(k, &k.words[w])
 				}
 			}
 		}
-		common.next = next
-	case 2:
-		for _, at := range k.docs {
-			if s.plan.root.op == opPhrase && common.seek(at.doc) == at.doc {
-				p.want(at.positions)
-				p.want(extent{common.list.At + common.unread.At, common.unread.Len})
+		each((*scout).wantSkips)
+		each((*scout).wantBlocks)
+		each((*scout).siftByDocs)
+		each(s.siftByTime)
+		each((*scout).wantPositions)
+		each((*scout).siftByPositions)
+	}
+}
+
+// siftByTime rules out the docs that are not inTime, if that is still to do and may spare reads.
+func (s *searcher) siftByTime(k *scout, _ *scoutWord) {
+	if k.timed || !k.phrase && len(k.words) == 2 {
+		return
+	}
+	d := s.allDoubts()
+	k.docs, k.timed = slices.DeleteFunc(k.docs, func(doc uint32) bool { return s.inTime(k.seg, doc>>leafBits, bitOf(doc), d) == 0 }), true
+}
+
+func (k *scout) wantRarest()            { k.wantList(&k.words[0], mostScouted) }
+func (k *scout) wantSkips(w *scoutWord) { k.wantList(w, len(k.docs)) }
+
+// wantList wants a word's skips, or its whole list if that is about as cheap for so many seeks.
+func (k *scout) wantList(w *scoutWord, seeks int) {
+	if w.Len <= min(max(uint64(seeks)*denseBytes, wholeBytes), 4*wholeBytes) {
+		k.seg.pages.want(w.extent)
+	} else {
+		skips := min((uint64(w.docs)/shortList+2)*skipBytes, w.Len)
+		k.seg.pages.want(extent{w.At + w.Len - skips, skips})
+	}
+}
+
+func (k *scout) wantBlocks(w *scoutWord) {
+	if w.docs <= shortList || k.seg.pages.holds(w.extent) {
+		return
+	}
+	c, reached := k.open(w), uint32(0)
+	c.readEnd()
+	for _, doc := range k.docs {
+		if reached <= doc && doc <= c.last {
+			c.next = c.findBlock(doc)
+			_, last, start, end := c.about(c.next)
+			c.pages.want(extent{c.first + uint64(start), uint64(end - start)})
+			reached = last + 1
+		}
+	}
+}
+
+func (k *scout) siftByDocs(w *scoutWord) { k.docs = k.open(w).keep(k.docs) }
+
+// wantPositions wants those of the rarest word and of another, each in the order of the file.
+func (k *scout) wantPositions(w *scoutWord) {
+	if !k.phrase {
+		return
+	}
+	w.found = slices.Grow(w.found[:0], len(k.docs))[:len(k.docs)]
+	for side, word := range [...]*scoutWord{&k.words[0], w} {
+		c := k.open(word)
+		for i, doc := range k.docs {
+			c.seek(doc)
+			s := c.docSpots()
+			if w.found[i].doc, w.found[i].spots[side] = doc, s; s.len < longBlock {
+				c.pages.want(extent{s.at, uint64(s.len)})
 			}
 		}
 	}
 }
 
-// readsThrough reports whether the search is likely to test all docs that have its words, so that nothing is read in vain.
-func (s *searcher) readsThrough(d doubts) bool {
-	return d&doubtArea == 0 && (s.counting || s.plan.root.op == opPhrase && s.top.floor == noRank)
-}
-
-// rarestTwo returns the cursors of the bound plan's two rarest conditions, if it needs both and they are terms.
-func (s *searcher) rarestTwo() (rare, common *cursor, ok bool) {
-	c := s.plan.root
-	if c.op != opAnd && c.op != opPhrase || c.none || len(c.byRarity) < 2 || c.byRarity[0].op != opTerm || c.byRarity[1].op != opTerm {
-		return nil, nil, false
-	}
-	return &c.byRarity[0].cursor, &c.byRarity[1].cursor, true
-}
-
-func dense(rare, common list) bool { return common.Len < uint64(rare.docs)*denseBytes }
-
-// startScout readies the first scout for the bound segment, unless it would be of no use.
-func (s *searcher) startScout(d doubts) {
-	k := &s.scouts[0]
-	rare, common, ok := s.rarestTwo()
-	switch k.out = false; {
-	case !ok || !s.segment.pages.cold():
-	case !dense(rare.list, common.list):
-		k.start(s.segment, rare.list, common.list)
-		if k.out, k.reads = true, s.segment.pages.cache.Reads(); s.readsThrough(d) {
-			k.reads-- // so that it goes at once
-		}
-	case s.readsThrough(d) && d&doubtTime == 0, s.plan.root.op == opPhrase && d&doubtArea == 0:
-		rare.hurry()
-		common.hurry()
-	}
-}
-
-// scoutFrom sends the scout ahead of a leaf, if the search has caught up with it and has needed the disk since it last went.
-func (s *searcher) scoutFrom(leaf uint32, d doubts) {
-	k := &s.scouts[0]
-	if !k.out || leaf<<leafBits < k.until || d&doubtArea != 0 || k.reads == s.segment.pages.cache.Reads() {
+// siftByPositions rules out the docs in which a word is further from the rarest than in the phrase, or on its other
+// side. It may be nearer, since words may share a position.
+func (k *scout) siftByPositions(w *scoutWord) {
+	if !k.phrase {
 		return
 	}
-	k.reads = s.segment.pages.cache.Reads()
-	n := min(max(2*len(k.docs), leastScouted), mostScouted)
-	if s.readsThrough(d) {
-		n = max(n, mostScouted/4)
-	}
-	for step := range scoutSteps {
-		k.step(s, step, leaf<<leafBits, n)
-	}
+	found, distance := w.found, w.place-k.words[0].place
+	k.docs = slices.DeleteFunc(k.docs, func(doc uint32) bool {
+		for found[0].doc != doc { // another word has ruled it out
+			found = found[1:]
+		}
+		return !mayBeApart(k.spotsOf(&k.windows[0], found[0].spots[0]), k.spotsOf(&k.windows[1], found[0].spots[1]), distance)
+	})
 }
 
-// inTime returns those of a leaf's docs whose ticks allow them to be in the search's span, and on its page unless it counts.
-func (s *searcher) inTime(seg *reader, leaf uint32, mask uint64, d doubts) uint64 {
-	paged := d&doubtPage != 0 && !s.counting && s.order.ByTime() && s.top.floor != noRank
-	if !paged && d&doubtTime == 0 {
-		return mask
+// spotsOf returns a bit for each of a doc's positions, modulo 64, or all ones if its block has very many.
+func (k *scout) spotsOf(w *window, s docSpots) (spots uint64) {
+	if s.len >= longBlock {
+		return allDocs
 	}
-	var sum envelope
-	seg.envelope(0, leaf, &sum)
-	d, ok := s.screen(&sum, d)
-	if !ok {
-		return 0
+	b := skipPositions(k.seg.pages.read(w, s.at, uint64(s.len)), int(s.earlier))
+	for v, position := uint64(1), uint64(0); v&1 != 0; spots |= 1 << (position % 64) {
+		v, b = uvarint(b)
+		position += v >> 1
 	}
-	if d&doubtTime != 0 {
-		maybe, _ := seg.ticks(leaf, &sum).overlap(s.query.Span)
-		mask &= maybe
-	}
-	if paged && mask != 0 && sum.traits&hasStray == 0 {
-		maybe, _ := seg.ticks(leaf, &sum).overlap(s.wantedSorts())
-		mask &= maybe
-	}
-	return mask
-}
-
-// seek is that of the plan's root, for a leaf before end. Where a scout is out, each seek in the commoner list may be a read.
-// So it first passes over the rarest word's docs that are not inTime.
-func (s *searcher) seek(leaf, end uint32, d doubts) uint32 {
-	root := s.plan.root
-	if !s.scouts[0].out {
-		return root.seek(leaf)
-	}
-	for rare := root.byRarity[0]; ; leaf++ {
-		if leaf = rare.seek(leaf); leaf >= end || s.poll.step() {
-			return leaf
-		}
-		if s.inTime(s.segment, leaf, rare.cursor.mask(leaf), d) != 0 {
-			s.scoutFrom(leaf, d)
-			return root.seek(leaf)
-		}
-	}
-}
-
-// scoutAll takes the first docs of a rare word through each step in all of some segments before the next, if all will be tested.
-func (s *searcher) scoutAll(segments []*reader) {
-	root, scouts := s.plan.root, s.scouts[:0]
-	if root.op != opPhrase && root.op != opAnd || !s.readsThrough(s.allDoubts()) || slices.ContainsFunc(root.kids, func(c *condition) bool { return c.op != opTerm }) {
-		return
-	}
-	for _, seg := range segments {
-		rare, common := list{docs: exhausted}, list{docs: exhausted}
-		for _, kid := range root.kids[:min(len(root.kids), mostColdTerms)] {
-			if l := seg.findTerm(kid.key); l.docs < rare.docs {
-				rare, common = l, rare
-			} else if l.docs < common.docs {
-				common = l
-			}
-		}
-		if rare.docs > 0 && common.docs != exhausted && (rare.docs <= mostScouted || s.counting && rare.docs < tallyDocs) {
-			scouts = scouts[:len(scouts)+1]
-			scouts[len(scouts)-1].start(seg, rare, common)
-		}
-	}
-	for step := range scoutSteps {
-		for i := range scouts {
-			scouts[i].step(s, step, 0, mostScouted/len(scouts))
-		}
-	}
+	return spots
 }

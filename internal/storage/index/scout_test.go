@@ -58,3 +58,47 @@ func TestARarePhraseTakesFewerRoundsThanItHasCandidates(t *testing.T) {
 		t.Errorf("%d rounds for %d candidates", rounds, candidates)
 	}
 }
+
+// Words are drawn so that phrases of any length have many near misses, and some share a position or lie beyond the 64th.
+func TestScoutedPhrasesOfAnyLengthAgreeWithAScan(t *testing.T) {
+	setFor(t, &termBatchBytes, 200)
+	setFor(t, &leastLastingDocs, 0)
+	m, a := newMaker(42), new(archive)
+	useCache(t, 24)
+	var parts []Part
+	var texts [][]string
+	for _, docs := range []int{9000, 5000, 300} {
+		var records []*record.Record
+		for range docs {
+			words := make([]string, 1+m.IntN([]int{12, 12, 12, 90}[m.IntN(4)]))
+			for i := range words {
+				words[i] = string([]byte{'a' + byte(m.IntN(1<<m.IntN(5))), 'a' + byte(m.IntN(1+m.IntN(2)*25)), 'x'})
+			}
+			title := strings.Replace(strings.Join(words, " "), " ", "'", max(m.IntN(16)-12, 0))
+			records, texts = append(records, must(record.Parse(fmt.Appendf(nil,
+				`{"type":"Feature","id":"r%d","geometry":null,"properties":{"datetime":"19%d-01-%02dT00:00:00Z","title":%q}}`,
+				len(texts), 68+m.IntN(8), 1+m.IntN(28), title)))), append(texts, words)
+		}
+		parts = append(parts, Part{Source: openOnDisk(t, a.write(records, nil))})
+	}
+	for range 150 {
+		words := texts[m.IntN(len(texts))]
+		words = words[m.IntN(len(words)):]
+		words = words[:min(len(words), 2+m.IntN(1+m.IntN(10)))]
+		q := &query.Query{Op: query.Phrase, Words: words}
+		if len(words) == 1 || m.IntN(4) == 0 {
+			q = query.All()
+			for _, word := range words {
+				q = query.All(q, &query.Query{Op: query.Word, Words: []string{word}})
+			}
+		}
+		if m.IntN(3) == 0 {
+			q = query.All(q, query.Overlapping(m.span()))
+		}
+		p := query.Page{Order: leaderOrders[m.IntN(2)], Limit: 1 << m.IntN(5), Count: m.IntN(3) == 0}
+		if m.IntN(3) == 0 {
+			p.Floor = new(p.Order.Rank(m.time()))
+		}
+		a.check(t, q, p, must(Search(parts, ownArchive, q, p, nil)))
+	}
+}

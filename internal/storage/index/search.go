@@ -53,7 +53,7 @@ type searcher struct {
 	plan     plan
 	top      collector
 	promised promises
-	scouts   [warmParts]scout
+	scouts   scouting
 	groups   grouper
 	// The query's regions, metered by poll.
 	intersects, within geo.Region
@@ -211,6 +211,7 @@ func (s *searcher) confine(metered, region *geo.Region) {
 
 func (s *searcher) release() {
 	s.dismiss()
+	s.scouts.recall()
 	clear(s.parts)
 	s.request, s.query, s.share, s.crew = request{}, query.Parts{}, nil, nil
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]

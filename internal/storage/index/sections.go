@@ -53,11 +53,11 @@ func (s *Segment) has(name string, version uint64) bool {
 	return s.layout.section(name).version == version
 }
 
-func (s *Segment) hasTerms() bool { return s.has(termsSection, words.Version) }
+func (s *Segment) hasTerms() bool { return s.layout.terms().version == words.Version }
 
 // hasTags holds if the terms have today's tags, whatever their words.
 func (s *Segment) hasTags() bool {
-	version := s.layout.section(termsSection).version
+	version := s.layout.terms().version
 	return words.BeforeRadicals <= version && version <= words.Version
 }
 

@@ -26,6 +26,7 @@ type Segment struct {
 	levels       levels
 	idFilter     idFilter
 	idFilterAt   uint64
+	fineTicks    extent // empty if it has none
 	allSieves    atomic.Pointer[[]sieve]
 	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
 	heldTables   atomic.Pointer[tables]
@@ -55,6 +56,9 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	if e := l.section(idFilterSection); e.version == idFilterVersion {
 		s.idFilterAt = e.At + e.Len%cacheLine
 		s.idFilter = s.body.bytes[s.idFilterAt : e.At+e.Len]
+	}
+	if e := l.section(fineTicksSection); e.version == fineTicksVersion {
+		s.fineTicks = extent{e.At + e.Len%cacheLine, e.Len - e.Len%cacheLine}
 	}
 	if l.Docs > 0 && !unlessDamaged(func() { s.wary().envelope(s.levels.top, 0, &s.root) }) {
 		s.root, s.badRoot = widestEnvelope, true
@@ -95,7 +99,7 @@ func (s *Segment) Size() int64 { return int64(len(s.body.whole())) }
 // distinct terms. A merge of segments whose shares come to no more than 1 is within both limits.
 func (s *Segment) Fullness() float64 {
 	// The size is doubled to allow for gaps, which widen as a merge spreads a list's docs out.
-	postings := 2 * float64(s.layout.section(termsSection).Len) / float64(maxListBytes)
+	postings := 2 * float64(s.layout.terms().Len) / float64(maxListBytes)
 	return max(postings, float64(s.layout.TermKeys.Len/8)/maxTermBlocks)
 }
 

@@ -44,7 +44,7 @@ func (seg *reader) recordFor(s *searcher, doc uint32) *record.Record {
 
 // staleFor reports whether the segment's terms may differ from today's in a way that matters to q.
 func (seg *reader) staleFor(q *query.Query) bool {
-	stored := seg.layout.section(termsSection).version
+	stored := seg.layout.terms().version
 	return stored != words.Version && (stored < q.Tokenizer() || stored > words.Version || q.HasText())
 }
 

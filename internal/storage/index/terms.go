@@ -2,25 +2,10 @@ package index
 
 import (
 	"encoding/binary"
-	"fmt"
-	"slices"
 	"sort"
-
-	"tidewater/internal/base/wire"
 )
 
-// Terms are in ascending order, in blocks of 32, each after the lists of its terms.
-//
-//	block:   | offset of the first list uvarint | entry ... |
-//	entry:   | bytes shared with the term before | length, rest of term | docs | length of list |   uvarints
-//	keys:    for each block, the first 8 bytes of its first term, as a u64 that sorts alike
-//	index:   for each block, | offset u64 | length u32 |
-//	table:   leads from a whole term to its block; the keys serve prefixes
-const (
-	blockTerms      = 32
-	blockIndexBytes = 12
-	maxTermBlocks   = valueMask + 1
-)
+// This file finds terms, and their lists, in what a dictionary wrote.
 
 func sortKey[T string | []byte](term T) uint64 {
 	var key [8]byte
@@ -28,100 +13,57 @@ func sortKey[T string | []byte](term T) uint64 {
 	return binary.BigEndian.Uint64(key[:])
 }
 
-// dictionary writes the terms section. The terms must come in ascending order.
-type dictionary struct {
-	lists listWriter
-	termWriter
-	outline  *outlineWriter // if not nil, it is given each tag of a doc that is not restricted
-	sketcher *sketcher      // if not nil, it is given each term
-}
-
-func newDictionary(out *pageWriter) dictionary {
-	return dictionary{lists: listWriter{out: out}, termWriter: termWriter{out: out}}
-}
-
-// addTerm files postings, if there are any, under the next term.
-func (d *dictionary) addTerm(term []byte, p *termPostings) {
-	if len(p.docs) > 0 {
-		if d.add(term, d.lists.write(p)); d.sketcher != nil {
-			d.sketcher.addDocs(p.docs)
-			d.sketcher.endTerm(term)
-		}
-	}
-	if d.outline != nil && isTag(term) && slices.ContainsFunc(p.docs, func(doc uint32) bool { return !d.outline.restricted.has(doc) }) {
-		d.outline.open.AddTerm(string(term))
-	}
-}
-
-// termWriter writes the terms themselves. They must come in ascending order, each
-// right after its list.
-type termWriter struct {
-	out         *pageWriter
-	block, last []byte
-	keys, index []byte
-	hashes      []uint32 // of each term
-}
-
-func (w *termWriter) add(term []byte, l list) {
-	if len(w.block) == 0 {
-		w.keys = le.AppendUint64(w.keys, sortKey(term))
-		w.block, w.last = binary.AppendUvarint(w.block, l.At), w.last[:0]
-	}
-	shared := commonLen(term, w.last)
-	b := wire.AppendBytes(binary.AppendUvarint(w.block, uint64(shared)), term[shared:])
-	w.block = binary.AppendUvarint(binary.AppendUvarint(b, uint64(l.docs)), l.Len)
-	w.last = append(w.last[:shared], term[shared:]...)
-
-	if w.hashes = append(w.hashes, keyOf(term).hash); len(w.hashes)%blockTerms == 0 {
-		w.closeBlock()
-	}
-}
-
-func (w *termWriter) closeBlock() {
-	e := w.out.write(w.block)
-	w.index = le.AppendUint32(le.AppendUint64(w.index, e.At), w.out.narrow(e.Len, "a block of terms"))
-	w.block = w.block[:0]
-}
-
-func (w *termWriter) finish(l *termsHead) {
-	if len(w.block) > 0 {
-		w.closeBlock()
-	}
-	if len(w.hashes) > maxTermBlocks*blockTerms {
-		w.out.fail(fmt.Errorf("%w: %d distinct terms", ErrTooLarge, len(w.hashes)))
-		return
-	}
-	t := newTable(len(w.hashes))
-	for i, hash := range w.hashes {
-		t.add(hash, uint32(i/blockTerms), nil)
-	}
-	l.TermIndex = w.out.write(w.index)
-	w.out.align()
-	l.TermKeys = w.out.write(w.keys)
-	l.TermTable = w.out.write(t)
-}
-
 func (s *reader) termBlocks() int { return int(s.layout.TermKeys.Len / 8) }
 
-func (s *reader) indexAt(block int) uint64 {
-	return s.layout.TermIndex.At + uint64(block)*blockIndexBytes
+// indexOf returns where the index has a block.
+func (s *reader) indexOf(block int) extent {
+	if s.layout.nearLists {
+		return extent{s.layout.TermIndex.At + uint64(block)*blockIndexBytes, blockIndexBytes}
+	}
+	return extent{s.layout.TermIndex.At + uint64(block)*oldIndexBytes, oldIndexBytes}
 }
 
-// termBlock reads a block's entries into w, and returns them with an empty list just before the first.
-func (s *reader) termBlock(w *window, i int) (entries []byte, before list) {
-	b := s.pages.read(&s.pages.brief, s.indexAt(i), blockIndexBytes)
-	before.At, entries = uvarint(s.pages.read(w, le.Uint64(b), uint64(le.Uint32(b[8:]))))
-	return entries, before
+// blockAt returns the place of a block of terms, and where its near lists start.
+func (s *reader) blockAt(i int) (block extent, near uint64) {
+	index := s.indexOf(i)
+	b := s.pages.read(&s.pages.brief, index.At, index.Len)
+	if block = (extent{le.Uint64(b), uint64(le.Uint32(b[8:]))}); s.layout.nearLists {
+		return block, block.At - uint64(le.Uint32(b[12:]))
+	}
+	return block, block.At
 }
 
-// readEntry reads the first of entries, and moves l on to its list.
-func readEntry(entries []byte, l *list) (shared uint64, suffix, rest []byte) {
-	shared, rest = uvarint(entries)
+// termBlock is the entries of a block that are yet to be read, and where the parts of their lists start.
+type termBlock struct {
+	entries   []byte
+	near, far uint64
+	nearLists bool
+}
+
+// termBlock reads a block into w.
+func (s *reader) termBlock(w *window, i int) termBlock {
+	e, near := s.blockAt(i)
+	far, entries := uvarint(s.pages.read(w, e.At, e.Len))
+	return termBlock{entries, near, far, s.layout.nearLists}
+}
+
+// next reads an entry, and sets l to its list.
+func (b *termBlock) next(l *list) (shared uint64, suffix []byte) {
+	shared, rest := uvarint(b.entries)
 	suffix, rest = field(rest)
 	docs, rest := uvarint(rest)
-	l.At, l.docs = l.At+l.Len, uint32(docs)
 	l.Len, rest = uvarint(rest)
-	return shared, suffix, rest
+	l.positions, l.docs = extent{b.far, l.Len}, uint32(docs)
+	if b.nearLists && docs > shortList {
+		l.positions.Len, rest = uvarint(rest)
+		b.far += l.positions.Len
+	}
+	if b.entries = rest; b.nearLists && l.docs <= nearDocs {
+		l.At, b.near = b.near, b.near+l.Len
+	} else {
+		l.At, b.far = b.far, b.far+l.Len
+	}
+	return shared, suffix
 }
 
 // blockOf returns the last block that starts at or before term, or else the first.
@@ -131,8 +73,8 @@ func (s *reader) blockOf(term string) int {
 		if key := s.pages.uint64(s.layout.TermKeys.At + 8*uint64(i)); key != want {
 			return key > want
 		}
-		entries, l := s.termBlock(&s.pages.brief, i)
-		_, first, _ := readEntry(entries, &l)
+		block := s.termBlock(&s.pages.brief, i)
+		_, first := block.next(new(list))
 		return string(first) > term
 	})
 	return max(after-1, 0)
@@ -160,7 +102,8 @@ func (s *reader) warmTerm(term Key, step int) {
 	case step < termSteps-1:
 		for block := range s.pages.leads(s.layout.TermTable, term.hash) {
 			if step == 1 {
-				s.pages.warm(s.indexAt(int(block)), blockIndexBytes)
+				index := s.indexOf(int(block))
+				s.pages.warm(index.At, index.Len)
 			} else {
 				s.warmBlock(int(block))
 			}
@@ -173,6 +116,21 @@ func (s *reader) warmTerm(term Key, step int) {
 	}
 }
 
+// warmPrefix is warmTerm for the first terms that have a prefix.
+func (s *reader) warmPrefix(prefix string, step int) {
+	switch step {
+	case termSteps - 2:
+		s.warmBlock(s.blockOf(prefix))
+	case termSteps - 1:
+		block, l := s.termBlock(&s.pages.brief, s.blockOf(prefix)), list{}
+		near := block.near
+		for len(block.entries) > 0 {
+			block.next(&l)
+		}
+		s.pages.want(extent{near, min(block.near-near, wholeBytes)})
+	}
+}
+
 // mayHaveTerm is false only if no doc holds a term. It reads the table alone.
 func (s *reader) mayHaveTerm(term Key) bool {
 	for range s.pages.leads(s.layout.TermTable, term.hash) {
@@ -181,28 +139,18 @@ func (s *reader) mayHaveTerm(term Key) bool {
 	return false
 }
 
-// warmBlock prefetches a block of terms. If that takes a read, it is for the block's lists too,
-// which lie between it and the block before.
+// warmBlock prefetches a block of terms.
 func (s *reader) warmBlock(i int) {
-	p, index := &s.pages, s.indexAt(i)
-	block := extent{p.uint64(index), uint64(p.uint32(index + 8))}
-	if p.prefetch(extent{block.At, min(block.Len, warmBytes)}) {
-		return
+	if block, _ := s.blockAt(i); !s.pages.prefetch(extent{block.At, min(block.Len, warmBytes)}) {
+		s.pages.want(block)
 	}
-	if end := block.At + block.Len; i > 0 && p.cold() {
-		if lists := p.uint64(index-blockIndexBytes) + uint64(p.uint32(index-4)); end-lists <= wholeBytes {
-			block = extent{lists, end - lists}
-		}
-	}
-	p.want(block)
 }
 
-func (s *reader) findInBlock(block int, term string) list {
-	entries, l := s.termBlock(&s.pages.brief, block)
+func (s *reader) findInBlock(i int, term string) (l list) {
+	block := s.termBlock(&s.pages.brief, i)
 	matched := uint64(0) // how much of the wanted term the last entry starts with
-	for len(entries) > 0 {
-		shared, suffix, rest := readEntry(entries, &l)
-		entries = rest
+	for len(block.entries) > 0 {
+		shared, suffix := block.next(&l)
 		if shared < matched {
 			break
 		}
@@ -224,7 +172,7 @@ func (s *reader) findInBlock(block int, term string) list {
 type termReader struct {
 	segment *reader
 	block   int // the next one
-	entries []byte
+	open    termBlock
 	term    []byte
 	list    list
 }
@@ -235,17 +183,17 @@ func (s *reader) termsFrom(block int, buf []byte) termReader {
 }
 
 func (r *termReader) next() bool {
-	if len(r.entries) == 0 {
+	if len(r.open.entries) == 0 {
 		if r.block >= r.segment.termBlocks() {
 			return false
 		}
 		if r.segment.pages.cold() {
 			r.segment.warmBlock(r.block)
 		}
-		r.entries, r.list = r.segment.termBlock(&r.segment.pages.terms, r.block)
+		r.open = r.segment.termBlock(&r.segment.pages.terms, r.block)
 		r.block++
 	}
-	shared, suffix, rest := readEntry(r.entries, &r.list)
-	r.term, r.entries = append(r.term[:shared], suffix...), rest
+	shared, suffix := r.open.next(&r.list)
+	r.term = append(r.term[:shared], suffix...)
 	return true
 }

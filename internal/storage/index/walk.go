@@ -37,7 +37,7 @@ func (seg *reader) search(s *searcher) {
 // enter starts on a segment, and reports whether its terms and ids allow any match.
 func (s *searcher) enter(seg *reader) bool {
 	s.segment, s.batch.n, s.batch.docs, s.batch.screened = seg, 0, 0, 0
-	s.memo, s.sought, s.near, s.inside, s.scouts[0].out = nil, false, 0, nil, false
+	s.memo, s.sought, s.near, s.inside, s.scouts.bound = nil, false, 0, nil, nil
 	return s.bind(seg, seg.layout.Docs)
 }
 
@@ -52,7 +52,7 @@ func (s *searcher) walkAll(d doubts) {
 	if s.order == query.Relevance {
 		s.bindScorers(seg)
 	}
-	s.startScout(d)
+	s.bindScout(d)
 	s.walk(seg.levels.top, 0, leaves(seg.layout.Docs), d)
 	s.flush()
 }
