@@ -86,9 +86,9 @@ func (s *Segment) wordsLike(w *likeWords, part Part) (err error) {
 	defer guard(&err, trapFaults())
 	seg := read.of(s)
 	for terms, from := seg.termsFrom(0, nil), "0"; w.left > 0; w.left-- {
-		if len(terms.entries) == 0 && w.stop() {
+		if len(terms.open.entries) == 0 && w.stop() {
 			break
-		} else if len(terms.entries) == 0 && from > string(terms.term) {
+		} else if len(terms.open.entries) == 0 && from > string(terms.term) {
 			terms.block = max(terms.block, seg.blockOf(from))
 		}
 		if !terms.next() {
