@@ -75,10 +75,11 @@ func mayBeApart(first, second uint64, distance int) bool {
 	if distance < 0 {
 		first, second, distance = second, first, -distance
 	}
+	reach := first
 	for range min(distance, 64) {
-		first |= bits.RotateLeft64(first, 1)
+		reach |= bits.RotateLeft64(reach, 1)
 	}
-	return first&second != 0
+	return reach&second != 0
 }
 
 // spot records where the word is in each doc of a leaf. The cursor must be at its first doc in that leaf. Unlike
