@@ -16,6 +16,7 @@ type tally struct {
 	limit        int
 	sure, unsure int64
 	first        map[wording][]position // the first page of the sure matches of each wording
+	byTime       []position             // first[wording{}], without a look-up for every match
 	groups       groups
 	holders      []bool     // by archive: it has a sure match
 	unloaded     []position // the first match, if any, of those that are unsure because their load never ended
@@ -33,6 +34,7 @@ func (t *tally) place(p position) {
 	first := t.first[p.Wording]
 	at, _ := slices.BinarySearchFunc(first, p, position.compare)
 	t.first[p.Wording] = slices.Insert(first, at, p)[:min(len(first)+1, t.limit)]
+	t.byTime = t.first[wording{}]
 }
 
 func (t *tally) noteUnloaded(matches ...position) {
@@ -185,7 +187,7 @@ func (s *scanner) try(version *life) {
 			t.sure++
 		default:
 			t.sure++
-			if byTime := t.first[wording{}]; len(byTime) < t.limit || rank(search.Query, r.Start) >= byTime[t.limit-1].Rank {
+			if len(t.byTime) < t.limit || rank(search.Query, r.Start) >= t.byTime[t.limit-1].Rank {
 				t.place(positionOf(search.Query, r, s.names[r.Archive], archive.ID(r.Index)))
 			}
 		}
