@@ -19,6 +19,6 @@ type Makers interface {
 	// tier. They are as few as leaves each about the largest size, and no more than most.
 	Divide(after uint64, largest Size, most int) ([]Size, error)
 	// Make has the options of each share, and the shape of the tier below, or nil. It calls take for one tier after another,
-	// which calls next for one layer after another, as it is sent.
+	// which calls next for one layer after another, as it is sent, from one goroutine at a time.
 	Make(options []tier.Options, below *tier.Shape, take func(share int, plan *tier.Plan, next func() ([]byte, error)) error) error
 }

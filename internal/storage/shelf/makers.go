@@ -87,7 +87,7 @@ func (m *makers) Divide(after uint64, largest summary.Size, most int) (sizes []s
 func (m *makers) Make(options []tier.Options, below *tier.Shape, take func(int, *tier.Plan, func() ([]byte, error)) error) error {
 	m.options, m.below, m.next = options, below, len(m.shares)
 	layerBytes := m.sizeOf(m.shares[0]...).Bytes / terms.Slices / layerShare
-	m.ahead = int(min(max(memory.Physical()/16/(layerBytes+1), 2), 2*terms.Slices))
+	m.ahead = int(min(max(memory.Physical()/8/(layerBytes+1), 2), 4*terms.Slices))
 	m.busy, m.unable, m.replies.signal = map[int]bool{}, map[int]bool{}, m.host.NewSignal()
 	for share := range m.shares {
 		m.tasks = append(m.tasks, task{share: share, slice: -1})

@@ -3,6 +3,7 @@ package manifest
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/tier"
@@ -76,16 +77,39 @@ func (f *fold) take(makers summary.Makers, tiers []*ownTier, s stack) (_ stack, 
 	if len(s) > 0 {
 		below = &s.top().Shape
 	}
+	pile := new(tier.Pile)
 	err = makers.Make(options, below, func(share int, plan *tier.Plan, next func() ([]byte, error)) error {
-		top := s.top()
+		top, arriving := s.top(), &arrivals{next: next}
 		s = s.with(tiers[share])
-		return f.files.storeTier(tiers[share], plan, top, 1, func(_, slice int) (*tier.Layer, error) {
-			sent, err := next()
+		return f.files.storeTier(tiers[share], plan, top, widthFor(tiers[share].weight), func(_, slice int) (*tier.Layer, error) {
+			sent, err := arriving.take(slice)
 			if err != nil {
 				return nil, err
 			}
-			return plan.Open(slice, sent, top)
+			return pile.Open(plan, slice, sent, top)
 		})
 	})
 	return s, err
+}
+
+// arrivals hands the layers of a tier, which come in order, to workers that ask in any.
+type arrivals struct {
+	mu   sync.Mutex
+	next func() ([]byte, error)
+	sent [][]byte // by slice; nil once it is taken
+	err  error
+}
+
+func (a *arrivals) take(slice int) (sent []byte, _ error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for len(a.sent) <= slice && a.err == nil {
+		sent, a.err = a.next()
+		a.sent = append(a.sent, sent)
+	}
+	if a.err != nil {
+		return nil, a.err
+	}
+	sent, a.sent[slice] = a.sent[slice], nil
+	return sent, nil
 }

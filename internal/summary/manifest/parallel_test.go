@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
+	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
 )
@@ -50,6 +52,26 @@ func TestAFoldOnManyCoresWritesWhatOneDoes(t *testing.T) {
 	want := written()
 	if workerBytes = 1; widthFor(weightOf(runs...)) != 5 || !bytes.Equal(written(), want) {
 		t.Error("five workers did not write the same files")
+	}
+}
+
+func TestWorkersGetTheirOwnLayersInAnyOrder(t *testing.T) {
+	var come byte
+	a := &arrivals{next: func() ([]byte, error) {
+		if come++; come > 4 {
+			return nil, summary.ErrCannotMake
+		}
+		return []byte{come - 1}, nil
+	}}
+	for _, slice := range []int{2, 0, 3, 1} {
+		if sent, err := a.take(slice); err != nil || !bytes.Equal(sent, []byte{byte(slice)}) {
+			t.Error(slice, sent, err)
+		}
+	}
+	for _, slice := range []int{6, 4} {
+		if _, err := a.take(slice); !errors.Is(err, summary.ErrCannotMake) || come != 5 {
+			t.Errorf("slice %d gave %v, after %d calls", slice, err, come)
+		}
 	}
 }
 

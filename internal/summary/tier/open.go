@@ -16,6 +16,11 @@ const maxBlockBytes = 4 << 10
 // the bottom. It checks only the form, and that the Size is no more than most. The caller compares its Name with a signed one.
 // It waits for the disk unless a Fetcher has.
 func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
+	return open(label, sent, below, most, nil)
+}
+
+// open uses the digests of the pages below, if top has them, and leaves the layer's own there, unless top is nil.
+func open(label Label, sent []byte, below *Slice, most int, top *pageDigests) (*Layer, error) {
 	l := &Layer{Label: label}
 	depth := label.Shape.depth
 	lists, blocks, err := count(sent, 1<<(depth-entry.SliceBits))
@@ -34,6 +39,12 @@ func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
 	var room [8]*Layer
 	r, layers := reader{hasher: h, careful: true, waits: true}, append(append(room[:0], below.layers()...), l)
 	defer r.End()
+	if top != nil {
+		r.noted = pageDigests{layer: l, all: make([]Digest, 1<<(depth-entry.SliceBits))}
+		if below != nil && top.all != nil && top.root == below.Top().root {
+			r.known = pageDigests{layer: below.Top(), all: top.all}
+		}
+	}
 	sound := r.read(layers, func() {
 		for depth -= l.omitted; depth >= entry.SliceBits; depth-- {
 			for i := range uint32(1) << (depth - entry.SliceBits) {
@@ -45,7 +56,9 @@ func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
 	if !sound {
 		return nil, ErrDamaged
 	}
-	l.setRoot(Digest(l.data[l.nodesAt:]))
+	if l.setRoot(Digest(l.data[l.nodesAt:])); top != nil {
+		*top = pageDigests{root: l.root, all: r.noted.all}
+	}
 	return l, nil
 }
 

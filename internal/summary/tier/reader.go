@@ -23,6 +23,8 @@ type reader struct {
 	lacking  []lackedPage
 	fromDisk int64 // how many of those the kernel lacked too
 	pages    pagecache.Reader
+
+	known, noted pageDigests // while a Pile opens a layer: those below it, and its own
 }
 
 func (r *reader) begin() { r.failed, r.missed, r.room = false, false, r.room[:0] }
@@ -186,6 +188,9 @@ func (r *reader) compute(layers []*Layer, depth uint8, index uint32) Digest {
 		left, right := r.node(layers, depth+1, 2*index), r.node(layers, depth+1, 2*index+1)
 		return r.hasher.fork(&l.Shape, depth, index, &left, &right)
 	}
+	if l == r.known.layer {
+		return *r.known.of(index)
+	}
 	var below []byte
 	if len(lower) > 0 {
 		d := r.node(lower, depth, index)
@@ -196,5 +201,9 @@ func (r *reader) compute(layers []*Layer, depth uint8, index uint32) Digest {
 	for i := range uint32(listsOf(page)) {
 		digests = append(digests, r.list(l, first+i)[8:]...)
 	}
-	return r.hasher.page(&l.Shape, index, page, digests, below)
+	digest := r.hasher.page(&l.Shape, index, page, digests, below)
+	if l == r.noted.layer {
+		*r.noted.of(index) = digest
+	}
+	return digest
 }
