@@ -44,6 +44,7 @@ type Load struct {
 	Reserves map[int]int64
 	unsteady float64 // the load that it seems to have for that
 	capacity float64
+	pace     float64 // its capacity for the load
 	onDisk   []Needs
 }
 
@@ -227,7 +228,8 @@ func (d *Deal) setCapacities() {
 	slices.Sort(stolen)
 	for i := range d.Loads {
 		l := &d.Loads[i]
-		l.capacity = float64(l.Cores) * math.Sqrt(min(l.Speed/float64(l.Cores)/speeds[len(speeds)/2], 1))
+		speed := min(l.Speed/float64(l.Cores)/speeds[len(speeds)/2], 1)
+		l.capacity, l.pace = float64(l.Cores)*math.Sqrt(speed), float64(l.Cores)*speed*paceSlack
 		capacity += l.capacity
 	}
 	for i := range d.Loads {
@@ -235,12 +237,16 @@ func (d *Deal) setCapacities() {
 	}
 }
 
+// A slow host's load may take paceSlack times as long as the median one's, since it can pass some pieces on.
+const paceSlack = 1.05
+
 // shunning is how many times the mean load a host seems to have more, for each share of its time that it loses beyond the median.
 const shunning = 5
 
 // with returns how loaded the host would be, were it to take a process. To one that is often asked, an unsteady host seems fuller.
 func (l *Load) with(p process, all Needs) float64 {
-	load := l.plus(p.Needs).shareOf(all) / l.capacity
+	needs := l.plus(p.Needs)
+	load := max(needs.shareOf(all)/l.capacity, needs.Work/all.Work/l.pace)
 	if p.often {
 		load += l.unsteady
 	}

@@ -252,16 +252,22 @@ func (l *Loader) feed(ctx context.Context, archive int, batch int64, at func(n i
 	}
 }
 
-// insist sends a request until it is done, or refused for good.
+// insist sends a request until it is done, or refused for good. It tries an archive's two machines in turn, since either may lead.
+// Large writes need both, so it waits for one that is away until its host is lost.
 func (l *Loader) insist(ctx context.Context, archive int, request engine.Request, done func(status int, reply []byte) bool) error {
 	node, began := l.cluster.Nodes[archive], time.Now()
+	to := node
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		status, reply, err := l.send(ctx, node, request)
+		status, reply, err := l.send(ctx, to, request)
 		if err == nil && done(status, reply) {
 			return nil
 		}
 		passing := err != nil || status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
-		if !passing || time.Since(began) > patience {
+		awaited := node.MirrorURL != "" && l.Peers != nil && !slices.Contains(l.lost(), node.Host()) && !slices.Contains(l.lost(), node.MirrorHost())
+		if to.MirrorURL != "" {
+			to.URL, to.MirrorURL = to.MirrorURL, to.URL
+		}
+		if !passing || !awaited && time.Since(began) > patience {
 			return fmt.Errorf("load %s: %w", node.Archive, cmp.Or(err, fmt.Errorf("%s gave %d: %.400s", request.Path, status, reply)))
 		}
 		if !clock.Sleep(ctx, pause) {
