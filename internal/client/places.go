@@ -47,15 +47,17 @@ func ReadPlaces(geoJSON []byte) (places []Place, err error) {
 	return places, nil
 }
 
-// Named returns the places of that name, ignoring case, accents and punctuation.
+// PlaceKey is the same for names that differ only in case, accents and punctuation.
+func PlaceKey(name string) string { return strings.Join(words.Split(name), " ") }
+
+// Named returns the places with the PlaceKey of that name.
 // If there are none, the error suggests names that contain it or are spelt much like it, the closest first.
 func Named(places []Place, name string) (found []Place, err error) {
-	fold := func(name string) string { return strings.Join(words.Split(name), " ") }
-	wanted := fold(name)
+	wanted := PlaceKey(name)
 	var similar []string
 	edits := map[string]int{}
 	for _, p := range places {
-		folded := fold(p.Name)
+		folded := PlaceKey(p.Name)
 		if wanted != "" && folded == wanted {
 			found = append(found, p)
 		} else if _, seen := edits[p.Name]; !seen && (strings.Contains(folded, wanted) || resembles(folded, wanted)) {

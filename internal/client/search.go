@@ -24,6 +24,7 @@ type Search struct {
 	Synonyms    bool            `json:"synonyms,omitzero"`
 	Match       query.Match     `json:"match,omitzero"`
 	Highlight   bool            `json:"highlight,omitzero"`
+	Unplaced    bool            `json:"unplaced,omitzero"`
 	BBox        []float64       `json:"bbox,omitempty"`
 	Intersects  json.RawMessage `json:"intersects,omitzero"`
 	Within      json.RawMessage `json:"within,omitzero"`
@@ -57,6 +58,7 @@ func (s *Search) Text() (*query.Query, error) {
 type Page struct {
 	Features []json.RawMessage // parts of JSON, so neither may be changed
 	Matched  *int64
+	Unplaced *int64
 	Coverage coverage.Report
 	// Refusal says why, if the coverage's status is coverage.Refused.
 	Refusal string
@@ -107,6 +109,8 @@ func (c Client) readPage(reply []byte) (*Page, error) {
 			}
 		case "numberMatched":
 			page.Matched = new(value.Int())
+		case "numberUnplaced":
+			page.Unplaced = new(value.Int())
 		case "description":
 			page.Refusal = value.Str
 		case "links":

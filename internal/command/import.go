@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -76,6 +77,8 @@ page of more.`,
 	f.StringVar(&o.EndTimeOfDay, "end-time-of-day", "", "the `column` of times of day that go with the end, or none")
 	f.StringVar(&o.Lon, "lon", "", "the `column` of longitudes")
 	f.StringVar(&o.Lat, "lat", "", "the `column` of latitudes")
+	f.StringVar(&o.PlaceColumn, "place-column", "", "the `column` that names the place of a row with no position")
+	f.StringVar(&o.Places, "places", "", "the GeoJSON `file` with the footprints of those places, each with the property name")
 	f.StringVar(&o.Title, "title", "", "the `column` of titles")
 	f.StringSliceVar(&o.Text, "text", nil, "the only `columns` to search, besides the title and keywords (default all that hold text)")
 	f.StringVar(&o.Keywords, "keywords", "", "the `column` of keywords")
@@ -94,6 +97,7 @@ page of more.`,
 	f.BoolVar(&o.LooseQuotes, "loose-quotes", false, "take undoubled quotes inside a quoted cell as text")
 	f.BoolVar(&o.MultilineCells, "multiline-cells", false, "in a table of only text, take a quoted cell as one even if each of its lines could be a row")
 	cmd.MarkFlagsRequiredTogether("lon", "lat")
+	cmd.MarkFlagsRequiredTogether("place-column", "places")
 	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
 	cmd.MarkFlagsMutuallyExclusive("print", "sync")
 	cmd.MarkFlagsMutuallyExclusive("print", "visibility")
@@ -211,7 +215,9 @@ func printLines(out io.Writer, lines []byte) error {
 
 func printRowNotes(out io.Writer, s datafile.Summary) error {
 	printNotes(out, []note{
+		{s.Placed, "given the footprint of the place that they name"},
 		{s.Unplaced, "without a position, which no search by area will find"},
+		{s.InUnknownPlaces, "of those in a place that --places lacks, such as " + strings.Join(s.UnknownPlaces, ", ")},
 		{s.Undated, "dated by --undated"},
 		{s.Repeated, "equal to an earlier row, and kept apart from it"},
 		{s.Renamed, "given the id COLLECTION:ID, because another collection has the same id"},

@@ -48,6 +48,7 @@ Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an 
 	f.IntVar(&o.limit, "limit", defaultLimit, "show at most this many records")
 	o.addSort(cmd)
 	f.BoolVar(&o.search.Count, "count", false, "count all the matches")
+	f.BoolVar(&o.search.Unplaced, "unplaced", false, "count the records with no position as part of the answer, so that its coverage has their archives too")
 	f.BoolVar(&o.json, "json", false, "print the node's replies, one line for each page of up to 1,000 records")
 	f.BoolVar(&o.search.Highlight, "highlight", false, "with --json, each record has the passage that matched")
 	return cmd
@@ -80,11 +81,12 @@ func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Wri
 			fmt.Fprintf(out, "%s\n", printableJSON(page.JSON))
 			page.JSON, page.Features = nil, nil // a million records would take gigabytes
 		}
-		search.Cursor, search.Count = page.Next, false
+		search.Cursor, search.Count, search.Unplaced = page.Next, false, false
 	}
 	if !o.json {
 		printPages(out, pages, sortedProperty(search.SortBy))
 		printExpanded(out, pages[0].JSON)
+		printUnplaced(ctx, out, o.node, search, pages[0])
 		printCorrections(ctx, out, o.node, strings.Join(words, " "), search, pages[0])
 	}
 	return outcome(pages...)

@@ -215,6 +215,7 @@ func (c *Collector) count(r *Row, f *Feature) {
 		return
 	}
 	c.Summary.Records++
+	c.Summary.notePlace(f)
 	if f.unplaced {
 		c.Summary.Unplaced++
 	}

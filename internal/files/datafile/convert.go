@@ -27,6 +27,9 @@ type Feature struct {
 	Rest       []byte // the JSON after the id
 	undated    bool
 	unplaced   bool
+	// placed says that its footprint is that of a place which it names. Otherwise unknownPlace may be that name.
+	placed       bool
+	unknownPlace string
 	// Wish is the row's own values that hide it, and exported says that it was exported from the source that it is loaded into.
 	Wish     sources.Access
 	exported bool
@@ -99,7 +102,7 @@ func (c *converter) convert(r *Row) (f Feature) {
 // checked as they were read. It spares most rows of a table a second parse,
 // which would cost as much as all the rest.
 func (c *converter) surelyValid(r *Row, f *Feature) bool {
-	return r.Cells != nil && !c.layout.exported && !c.layout.hasAccess && c.item.columns.value(c.layout.position.shape) == "" && len(f.Rest) < record.MaxSize/2 &&
+	return r.Cells != nil && !f.placed && !c.layout.exported && !c.layout.hasAccess && c.item.columns.value(c.layout.position.shape) == "" && len(f.Rest) < record.MaxSize/2 &&
 		len(f.ID) <= record.MaxIDSize && !strings.ContainsRune(f.ID, utf8.RuneError)
 }
 
@@ -118,6 +121,11 @@ func (c *converter) writeRest(f *Feature, r *Row) error {
 	}
 	if err := l.times.checkZone(it.columns, geometry); err != nil && !times.stand {
 		return err
+	}
+	if geometry == "" && c.footprints != nil {
+		if geometry, err = c.place(f); err != nil {
+			return err
+		}
 	}
 	f.undated, f.unplaced = times.undated, geometry == ""
 	if l.exported {
@@ -146,6 +154,9 @@ func (c *converter) writeRest(f *Feature, r *Row) error {
 		if t != "" {
 			b = appendString(appendKey(b, stacTimeNames[i+1]), t)
 		}
+	}
+	if f.placed {
+		b = appendString(appendKey(b, placedBy), c.options.PlaceColumn)
 	}
 	c.parts = l.partsOf(it, &c.options)
 	c.marked, c.lossy, c.doubt = c.marked[:0], c.lossy[:0], nil

@@ -50,6 +50,8 @@ type File struct {
 	namesColumns bool
 	// worksheet is set if the text is a sheet of a workbook.
 	worksheet *spreadsheet.Worksheet
+	// footprints are those of readFootprints.
+	footprints map[string]string
 	// faults says, by line, why a photograph could not be read.
 	faults map[int]error
 	// survey reads the whole file once, the first time that a value has two readings.
@@ -99,6 +101,12 @@ func newImport(o Options) (*File, error) {
 	}
 	if o.Encoding != "" {
 		im.encoding, _ = htmlindex.Get(o.Encoding) // which Check has found
+	}
+	if o.Places != "" {
+		var err error
+		if im.footprints, err = readFootprints(o.Places, o.AssumeWGS84); err != nil {
+			return nil, fmt.Errorf("--places: %w", err)
+		}
 	}
 	return im, nil
 }

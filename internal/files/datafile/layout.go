@@ -162,6 +162,9 @@ func (im *File) describe(s *sample) []Choice {
 	if position == "" && slices.ContainsFunc(s.items, func(it item) bool { g, _ := it.bareGeometry(); return g != "" }) {
 		position = "each geometry"
 	}
+	if column := im.options.PlaceColumn; column != "" {
+		position = join(", or else ", position, "the place in "+column)
+	}
 	text := strings.Join(l.text, ", ")
 	if !l.textNamed {
 		text = join(", and ", text, "every other column of text")

@@ -26,7 +26,7 @@ func (c *converter) mark(name string, f field) {
 		return
 	}
 	isCode := c.layout.codes[f.name] && allDigits(text) && !c.layout.times.uses(f.name)
-	if text != "" && !c.layout.textNamed && (isCode || !isQuantity(text) && !isTimestamp(text)) && !c.layout.zoneColumns[f.name] {
+	if text != "" && !c.layout.textNamed && (isCode || !isQuantity(text) && !isTimestamp(text)) && !c.layout.zoneColumns[f.name] && name != placedBy {
 		c.marked = append(c.marked, name)
 	}
 }

@@ -18,6 +18,9 @@ type Options struct {
 	Title, Keywords, Instruments           string
 	Text                                   []string
 
+	// PlaceColumn names, for a row with no position, one of the places in the GeoJSON file at Places.
+	PlaceColumn, Places string
+
 	// Changed is a column that says when its row was last written, and so is no end.
 	Changed string
 
@@ -57,6 +60,7 @@ func (o *Options) columns() []namedColumn {
 	columns := []namedColumn{
 		{"id", &o.ID}, {"time", &o.Time}, {"time-of-day", &o.TimeOfDay}, {"end", &o.End}, {"end-time-of-day", &o.EndTimeOfDay},
 		{"lon", &o.Lon}, {"lat", &o.Lat}, {"title", &o.Title}, {"keywords", &o.Keywords}, {"instruments", &o.Instruments},
+		{"place-column", &o.PlaceColumn},
 	}
 	for i := range o.Text {
 		columns = append(columns, namedColumn{"text", &o.Text[i]})

@@ -60,6 +60,9 @@ type Summary struct {
 	// Of the records, those with no position, with the time for undated rows,
 	// that repeat an earlier row, and whose id gained their collection's name.
 	Unplaced, Undated, Repeated, Renamed int
+	// Placed counts those that took the footprint of a place, and InUnknownPlaces those that name another. UnknownPlaces quotes some such names.
+	Placed, InUnknownPlaces int
+	UnknownPlaces           []string
 	// Part is how the file says that it is only a part of its table, such as one page, or nil.
 	Part error
 	// Strange is a member of its last collection that may say so in a way of its own, or "".

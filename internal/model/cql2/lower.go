@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
@@ -79,8 +78,8 @@ func (l *lowerer) combine(n node, truth bool) (*query.Query, error) {
 	}
 	// Archives are ruled out by the first place of a query, so that should not be the whole world.
 	all := query.All(kids...)
-	if i := slices.Index(all.Kids, hasGeometry()); all.Op == query.And && i >= 0 {
-		all.Kids = append(slices.DeleteFunc(all.Kids, func(k *query.Query) bool { return k == hasGeometry() }), hasGeometry())
+	if i := slices.Index(all.Kids, query.HasFootprint()); all.Op == query.And && i >= 0 {
+		all.Kids = append(slices.DeleteFunc(all.Kids, func(k *query.Query) bool { return k == query.HasFootprint() }), query.HasFootprint())
 	}
 	return all, nil
 }
@@ -92,12 +91,6 @@ func outcome(holds, known *query.Query, truth bool) *query.Query {
 	}
 	return query.All(known, query.Negated(holds))
 }
-
-var hasGeometry = sync.OnceValue(func() *query.Query {
-	shape, _ := geo.BoxShape(geo.World.West, geo.World.South, geo.World.East, geo.World.North)
-	world, _ := geo.NewRegion(shape)
-	return query.Intersecting(world)
-})
 
 const geometryName = "geometry"
 
@@ -114,7 +107,7 @@ func (l *lowerer) isNull(arg node, truth bool) (*query.Query, error) {
 		if err := l.countGeometry(); err != nil {
 			return nil, err
 		}
-		present = hasGeometry()
+		present = query.HasFootprint()
 	} else {
 		s, err := subjectOf(arg)
 		if err != nil {
@@ -142,5 +135,5 @@ func (l *lowerer) intersects(a, b node, truth bool) (*query.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	return outcome(query.Intersecting(region), hasGeometry(), truth), nil
+	return outcome(query.Intersecting(region), query.HasFootprint(), truth), nil
 }

@@ -91,7 +91,7 @@ func (s *search) appendHead(b []byte, result *planner.Result) []byte {
 	case s.Page.Count:
 		b = append(strconv.AppendInt(append(b, `"numberMatched":`...), result.Count, 10), ',')
 	}
-	b = strconv.AppendInt(append(s.appendWeights(s.appendExpanded(b), result.Weights), `"numberReturned":`...), int64(len(result.Hits)), 10)
+	b = strconv.AppendInt(append(s.appendWeights(s.appendExpanded(s.appendUnplaced(b, result)), result.Weights), `"numberReturned":`...), int64(len(result.Hits)), 10)
 	b = result.Coverage.AppendJSON(append(b, `,"coverage":`...))
 	if s.Since != nil {
 		b = s.appendChanges(b, result)

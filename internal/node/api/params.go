@@ -41,7 +41,7 @@ type params map[string][]string
 const cursorParam = "token"
 
 var forms = map[string]form{
-	"q": texts, "stem": languages, "synonyms": boolean, "match": text, "highlight": boolean,
+	"q": texts, "stem": languages, "synonyms": boolean, "match": text, "highlight": boolean, "unplaced": boolean,
 	"bbox": numbers, "centroid_bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
 	"instruments": literals, "keywords": literals, "collections": list, "exclude_collections": list, "ids": literals,
 	"filter": expression, "filter-lang": text, "filter-crs": text,

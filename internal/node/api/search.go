@@ -36,6 +36,7 @@ type search struct {
 	expanded    map[string][]string // nil unless synonyms are wanted
 	received    arrival.Receipt
 	forGDAL     bool
+	unplaced    *int64        // nil unless the matches with no footprint are to be counted
 	thumbnails  bool          // are wanted in place of their addresses
 	cursor      string        // of a request for changes, as it was given
 	alliance    roster.Digest // whose cursors those are
@@ -52,7 +53,10 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 			held.Start(asked.received, &asked.Request)
 			wanted, done := port.WhileWanted(r, asked.Deadline)
 			defer done()
-			return held.Search(wanted, asked.Request)
+			if asked.unplaced == nil {
+				return held.Search(wanted, asked.Request)
+			}
+			return s.searchWithUnplaced(wanted, asked)
 		})
 		if archive := r.PathValue("archive"); archive != "" && result.Coverage.Status == coverage.Complete && !s.isCollection(archive) {
 			return nil, s.unknown(r, &result, archive)
@@ -169,6 +173,9 @@ func parseSearch(r *http.Request, chain *roster.Chain, t *thesaurus.Thesaurus, b
 		return nil, err
 	}
 	if err := s.parseSince(p, chain); err != nil {
+		return nil, err
+	}
+	if err := s.parseUnplaced(p); err != nil {
 		return nil, err
 	}
 	if s.Aggregate = isAggregation(r); s.Aggregate {

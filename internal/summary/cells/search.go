@@ -110,3 +110,10 @@ func (s *Search) during(c cell) bool { return c.t0 <= s.t1 && s.t0 <= c.t1 }
 func (s *Search) touches(c cell) bool {
 	return s.region == nil || s.region.Relate(c.box()) != geo.Outside
 }
+
+// HasUnplaced reports whether the table may cover a record that has no footprint, during a span.
+func (t *Table) HasUnplaced(span record.Span) bool {
+	wanted := newCell(geo.World, span)
+	wanted.y0, wanted.y1 = nowhere, nowhere
+	return t.find(wanted.window(), t.log, func(c cell) bool { return c.t0 <= wanted.t1 && wanted.t0 <= c.t1 })
+}

@@ -140,7 +140,7 @@ func (p *Pruner) judgeCells(c *cover, j *Judgement) Cause {
 	if c.cells.Empty() {
 		return Empty
 	}
-	if p.centres != nil && p.centres.Relate(c.cells.Box()) == geo.Outside {
+	if p.centres != nil && p.centres.Relate(c.cells.Box()) == geo.Outside || p.unplaced && !c.cells.HasUnplaced(p.span) {
 		return Area
 	}
 	for i := range p.searches {

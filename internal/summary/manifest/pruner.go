@@ -32,6 +32,7 @@ type Pruner struct {
 	// A match touches both regions, though perhaps with different parts of itself.
 	searches []cells.Search
 	placed   bool       // the query has a region
+	unplaced bool       // a match has no footprint
 	goal     cells.Goal // of the first search
 	// centres holds the centre of every match, unless it is nil. No cell need cover a centre, but the box around all cells does.
 	centres *geo.Region
@@ -72,6 +73,7 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	if i := slices.IndexFunc(q.Rest, func(c *query.Query) bool { return c.Op == query.Centred }); i >= 0 {
 		p.centres = q.Rest[i].Region
 	}
+	p.unplaced = slices.ContainsFunc(q.Rest, (*query.Query).IsLackOfFootprint)
 	// Lists go first, since one that does not fit whole is left out.
 	isList := func(c *query.Query) bool { return c.Op == query.Tags || c.Op == query.IDs }
 	others := slices.DeleteFunc(slices.Clone(q.Rest), isList)

@@ -38,6 +38,7 @@ export interface Page {
   features: Item[];
   coverage: Coverage;
   numberMatched?: number;
+  numberUnplaced?: number;
   /** With synonyms: what was searched for each term that has any. */
   expanded?: Record<string, string[]>;
   /** Why the search was refused. */

@@ -16,6 +16,7 @@ import { bareDateIn, conditionsOf, cutTo, pageOf, slipIn } from "./query";
 import { recordsAt, showRecords } from "./records";
 import { offerToSave } from "./save";
 import { fewMatches, Suggestions } from "./suggest";
+import { clearUnplaced, showUnplaced } from "./unplaced";
 
 const deadlineMs = 2000;
 /** More outlines of missing archives than this would hide the records. */
@@ -106,6 +107,7 @@ export class SearchView {
     this.shown = this.counted = "";
     map.closePopup();
     showRecords([]);
+    clearUnplaced();
     this.overview.clear();
     offerToSave();
     this.area.show([]);
@@ -224,6 +226,7 @@ export class SearchView {
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning: hint, retry });
       this.showPaging(page, fields, trail);
       showRecords(page.features, about);
+      if (area && !turned) void showUnplaced(conditions, firstPageOf(fields), signal);
       if ((page.numberMatched ?? Infinity) <= fewMatches) this.suggestions.correct(fields.get("q") ?? "");
       offerToSave({
         body: { ...conditions, sortby: wanted.sortby },

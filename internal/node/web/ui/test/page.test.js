@@ -137,6 +137,15 @@ scenario("words are completed as they are typed, and corrected after a search th
   await shows(page, "#records", "Dogleg");
 });
 
+scenario("a search of an area counts the matches that have no position, and can list them", async (page) => {
+  await open(page, { q: "ledger", place: "Bahía Larga" });
+  await shows(page, "#tally", "No records match");
+  await shows(page, "#unplaced", "Left out for having no position: 1 record.");
+  await page.getByRole("link", { name: "List them" }).click();
+  await shows(page, "#records", "Ledger");
+  assert.equal(await page.locator("#unplaced").innerText(), "");
+});
+
 scenario("words, a place, dates and a tag narrow a search", async (page) => {
   await page.goto("/");
   await page.locator(".leaflet-tile-loaded").first().waitFor();
