@@ -211,3 +211,35 @@ None of these was tried. All but the last can be, on one machine: `tidebench sim
 
 Do the tiers and folds of 3 billion records fit one head, and end within the 13 minutes that sixty billion have for their load? And what does an ask cost that goes to 100 shelves, with one copy?
 No fold above 800 million records has been run since shelves make the tiers, and one machine holds a sixth of this archive. If it fails, the run of sixty billion is lost, at 25 times the price. About 35 machines for 25 minutes take 35 core-hours.
+
+## The largest archive alone: it fits, its fold is late, and wide asks fill the disks
+
+Build 683996af and corpus seed 7103: the true 3,276 million records on 110 shelves, with 55 small members, on 37 servers of 2 cores and a head of 8. There was one site, and disks had 3,000 operations a second. It took 38 core-hours, and each figure is one run.
+Each machine had three shelves, as at sixty billion. But this archive got nearly all of the writes, where it will get an eighteenth.
+
+```sh
+tidebench hosts ... --nodes 56 --records 3330000000 --first 3275813907 --seed 7103 --shelf-records 30000000 --shelf-copies 1 \
+  deal up load warm 70/field/500/90s 71/field/1000/1m 72/field/2000/1m check
+```
+
+**The load took 1,009 s, for a limit of 453.**
+
+| Seconds until | Half | 90% | The last | Programs, kernel, network, disk, idle, stolen % |
+| --- | --: | --: | --: | --- |
+| Its share was built | 593 | 616 | 700 | 71, 8, 1, 2, 15, 3 |
+| Its archives were ready | 598 | 622 | 1,009 | 70, 8, 1, 2, 15, 4 |
+
+The last was the head. It checked its shelves' 11 tiers one after another on one of its eight cores, at 22 s each, while all else stood idle. It needed 5.4 GB of memory and 6 GB of disk, so it fits.
+`warm` then ended after 6 s, although keepers had yet to fetch those 6 GB. The head sent 300 to 380 Mbit/s through the first two trials.
+
+| A second | Good | Of the wide kinds | Their p50, ms | Late | Writes | Reads a search | Programs, kernel, network, disk, idle, stolen % |
+| --: | --: | --: | --: | --: | --: | --: | --- |
+| 500, from cold | 96.97% | 88 to 93% | 199 to 237 | 68 | 99.8% | 95 | 19, 16, 2, 1, 51, 11 in the first minute |
+| 1,000 | 99.15% | 87 to 97% | 211 to 262 | 42 | 99.9% | 55 | 21, 15, 3, 1, 50, 11 |
+| 2,000 | 92.87% | 34 to 58% | 529 to 685 | 27 | 85.3% | 38 | 28, 19, 3, 1, 38, 11 |
+
+None of 1,747 checked answers was wrong, and the check took 200 s.
+
+- **A wide ask of this archive takes 200 ms with no distance at all,** where `subject` takes 40. It waits for the slowest of 110 shelves, each with its own rounds of reads. At 2,000 a second the machines read 2,000 times a second on average, and some 2,800 or more.
+- **The hosts' halts are short.** A real-time sleeper ran on each core for 100 s of the trials. The worst core lost half of its time, and woke over 5 ms late 983 times, over 20 ms 170 times, over 50 ms 21 times, and over 100 ms once. No other machine's halt reached 100 ms, and the median machine's longest was under 20.
+  A model with long halts had matched the failure of ten billion, and had said that no planner could cure it. That was a wrong guess: late answers come from queues, on machines where every hand-off between threads pays a short halt.
