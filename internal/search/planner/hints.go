@@ -30,6 +30,29 @@ func (p *prober) hinting() manifest.Hinting {
 	return manifest.OnlyHints
 }
 
+// presume gives all but the best targets, by their manifests, a hint that they have nothing. In an area most of those have only
+// old records, so that the floor outranks them before that hint is tested, and no keeper reads their pages.
+func (p *prober) presume(targets []target) {
+	var bounds []int64
+	for i := range targets {
+		if t := &targets[i]; t.judgement.Open != 0 {
+			bounds = append(bounds, t.judgement.Bound())
+		}
+	}
+	if len(bounds) <= tuned.HintedInArea {
+		return
+	}
+	slices.Sort(bounds)
+	for i := range targets {
+		if t := &targets[i]; t.judgement.Bound() < bounds[len(bounds)-tuned.HintedInArea] && !t.vouched && t.id != p.self {
+			for key := range p.keysFor(t.judgement.Evidence).All() {
+				t.hints, t.forecast = append(t.hints, manifest.Absent(key)), manifest.NoMatch
+			}
+		}
+	}
+	p.hinted++
+}
+
 // takeHints adds those of a reply to their targets, and renews the forecasts.
 func (p *prober) takeHints(q *inquiry) {
 	changed := false

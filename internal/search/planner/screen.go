@@ -57,6 +57,9 @@ func (s *screener) beginRound(now time.Duration) bool {
 	if s.prober.hints && s.prober.keys() > 1 || s.prober.wantsSecondKey(now) {
 		tries = 2
 	}
+	if s.prober.hints && s.prices.Placed {
+		s.prober.presume(s.targets)
+	}
 	if s.prober.hints || tries > 1 {
 		s.prober.discard()
 		s.consider(tries, need)
@@ -68,7 +71,7 @@ func (s *screener) consider(tries int, need float64) {
 	for i := range s.targets {
 		if t := &s.targets[i]; t.vouched { // it is silent, and so would be missing
 			s.prober.consider(t, tries, atAnyCost)
-		} else if need > 0 {
+		} else if need > 0 && len(t.hints) == 0 {
 			s.prober.consider(t, tries, need)
 		}
 	}

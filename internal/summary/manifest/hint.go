@@ -19,7 +19,7 @@ import (
 //
 // The field applies to the probe that follows it. A hint takes the place of the proof of a claim that is NotUnderFloor.
 // A keeper of release 0.5.0 skips the field, and proves every claim.
-const tagHints = 7*wire.Field | wire.Blob
+const tagHints = 6*wire.Field | wire.Blob
 
 // Hinting says for which claims a hint will do.
 type Hinting uint8
@@ -36,6 +36,9 @@ type Hint struct {
 	tier.Hint
 	Key int
 }
+
+// Absent returns the hint that no match has a key.
+func Absent(key int) Hint { return Hint{tier.Hint{Latest: entry.Never, Vague: entry.Never}, key} }
 
 func (p *Pruner) appendHinting(dst []byte, key int, h Hinting) []byte {
 	if h == NoHints {
@@ -117,7 +120,7 @@ func (p *Pruner) Forecast(j *Judgement, hints []Hint) int64 {
 // appendSighted appends the gist of the proofs that j keeps.
 func (j *Judgement) appendSighted(hints []Hint) []Hint {
 	for key := range j.sighted.All() {
-		h := Hint{tier.Hint{Latest: entry.Never, Vague: entry.Never}, key}
+		h := Absent(key)
 		for _, s := range j.sightings {
 			switch loose, _ := s.spans.split(); {
 			case int(s.key) != key:

@@ -40,7 +40,8 @@ type Settings struct {
 	BarrenReplies int
 
 	// A search with over HintedFrom targets gets hints before proofs. With fewer, the second round of probes costs more than it saves.
-	HintedFrom int
+	// In an area it gets them only of the HintedInArea with the best bounds.
+	HintedFrom, HintedInArea int
 	// If its bounds are loose, and its first floor leaves WideShare of the targets that wait, those are all asked at once.
 	WideShare float64
 
@@ -90,7 +91,7 @@ var Tuned = Settings{
 
 	Leaders: 4, UsualLimit: 10, WordlessWave: 12, TightShare: 0.6, FloorFrom: 20, HungryGrowth: 3,
 	SlowWork: 450 * time.Millisecond, FewUnready: 32, FarBehind: 8, BarrenReplies: 8,
-	HintedFrom: 128, WideShare: 0.9,
+	HintedFrom: 128, HintedInArea: 96, WideShare: 0.9,
 	Narrow: 64, LaterBodies: 1024, HastyBodies: 4096,
 
 	AskCPU: 200 * time.Microsecond, ProbeCPU: 200 * time.Microsecond, ProofCPU: 12 * time.Microsecond, FarRisk: 600 * time.Microsecond,
