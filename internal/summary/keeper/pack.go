@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -100,11 +101,12 @@ func readPack(file []byte) ([]slot, error) {
 
 // pack is a mapped file of layers.
 type pack struct {
-	name    string
-	mapping vfs.Mapping
-	file    *pagecache.File
-	size    int64 // of its layers
-	live    int64 // bytes of it that are held, or left over and not yet given up
+	name     string
+	mapping  vfs.Mapping
+	file     *pagecache.File
+	size     int64              // of its layers
+	live     int64              // bytes of it that are held, or left over and not yet given up
+	expected pagecache.Forecast // of its large layers
 	// users counts the keeper and each opened layer. A search may still be
 	// reading a layer that was dropped, so the last of them unmaps the file.
 	users atomic.Int32
@@ -142,6 +144,16 @@ func (p *pack) release() {
 	}
 }
 
+// expect has the cache read the likely parts of a layer ahead. It gives the cache a copy, which that uses up.
+func (p *pack) expect(l *tier.Layer) {
+	l.Forecast(&p.expected)
+	forecast := p.expected
+	for how := range forecast {
+		forecast[how] = slices.Clone(forecast[how])
+	}
+	p.file.Expect(func() pagecache.Forecast { return forecast })
+}
+
 // load returns the slot's layer. It checks a small one at once. Damage to a large one is found as it is used.
 func (s slot) load() (*tier.Layer, error) {
 	s.pack.users.Add(1)
@@ -152,6 +164,8 @@ func (s slot) load() (*tier.Layer, error) {
 		err = vfs.ErrCorrupt
 	case s.size <= smallPack:
 		err = l.Verify()
+	default:
+		s.pack.expect(l)
 	}
 	return l, err
 }

@@ -100,6 +100,38 @@ func TestColdLookUpsNeverWaitAndEndAsWarmOnesDo(t *testing.T) {
 	}
 }
 
+func TestProofsNeedNoPageBeyondTheForecastOfASmallLayer(t *testing.T) {
+	rng := rand.New(rand.NewPCG(12, 0))
+	filed, _, _ := onDisk(t, must(Build(entrytest.Run(entrytest.Records(rng, 20_000)), nil, Options{Now: entrytest.Now})))
+	var f pagecache.Forecast
+	var r pagecache.Reader
+	for _, l := range filed.layers {
+		l.Forecast(&f)
+	}
+	for _, part := range f[pagecache.Likely] {
+		must(0, r.Read(filed.layers[0].file, make([]byte, part.End-part.At), part.At))
+	}
+	r.Reset()
+	var p Prover
+	for range 200 {
+		w := busiest(rng)
+		if _, outcome := p.Prove(nil, filed.Slice(w.Key.Slice()), w, noFloor); outcome != Proved {
+			t.Fatalf("outcome %d; a page was lacking: %v", outcome, p.Missed())
+		}
+	}
+}
+
+func TestAForecastLeavesOutTheLargePartsOfALayer(t *testing.T) {
+	l := &Layer{Label: Label{Shape: Shape{depth: maxDepth}}, pagesEnd: 300 << 20}
+	l.layout, _ = newLayout(maxDepth, 500<<20, 1<<20, 1<<20, maxOmitted)
+	var f pagecache.Forecast
+	l.Forecast(&f)
+	likely := f[pagecache.Likely]
+	if len(likely) == 0 || likely[0].At != uint64(l.nodesAt) || likely[len(likely)-1].End > uint64(l.nodesAt)+2*likelyPart {
+		t.Errorf("%v is not the top of the tree, at %d", likely, l.nodesAt)
+	}
+}
+
 func TestATierIsBuiltOnACrestWithNoRead(t *testing.T) {
 	rng := rand.New(rand.NewPCG(10, 0))
 	own := must(Build(entrytest.Run(entrytest.Records(rng, 20_000)), nil, Options{Now: entrytest.Now}))

@@ -60,8 +60,9 @@ func ReadLabel(r *wire.Reader) (l Label) {
 type Layer struct {
 	data []byte // if it is on the heap
 	// Otherwise it is at an offset in a file, which can rot or be cut short at any time, and may be closed once the Layer is garbage.
-	file *pagecache.File
-	at   uint64
+	file     *pagecache.File
+	at       uint64
+	pagesEnd uint32 // in a file: where the lists that were sent begin
 	layout
 	damaged atomic.Bool
 	Label
@@ -183,6 +184,8 @@ func Load(label Label, in Extent, release func()) (*Layer, error) {
 		h := r.bytes(l, 0, headerSize)
 		l.layout, fits = newLayout(label.Shape.depth, int64(number(h, 0)), int64(number(h, 1)), int64(number(h, 2)), uint8(number(h, 3)))
 		if fits = fits && in.Size == l.Size(); fits {
+			size, n := binary.Uvarint(r.bytes(l, headerSize, binary.MaxVarintLen32))
+			l.pagesEnd = uint32(min(headerSize+size+uint64(max(n, 0)), uint64(l.bundlesAt)))
 			l.setRoot(Digest(r.bytes(l, l.nodesAt, DigestSize)))
 		}
 	})
