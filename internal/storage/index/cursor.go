@@ -21,12 +21,14 @@ type cursor struct {
 	skipWindow, blockWindow window
 	shared                  *window // in place of blockWindow, for a long block
 
-	apart          bool   // the list's positions lie before its blocks
-	warmed         uint64 // the offset up to which blocks have been prefetched
-	warmSkips      uint64 // the last chunk of skips that was prefetched
-	first          uint64 // the offset of the first block
-	unread         extent // the positions of the block, until they are needed
+	apart          bool    // the list's positions lie before its blocks
+	warmed         uint64  // the offset up to which blocks have been prefetched
+	warmSkips      uint64  // the last chunk of skips that was prefetched
+	first          uint64  // the offset of the first block
+	unread         extent  // the positions of the block, until they are needed
+	packing        packing // of those
 	positionWindow window
+	unpacked       []byte
 
 	i, n      int    // the cursor is at docs[i] of docs[:n]
 	positions []byte // of docs[passed:n]
@@ -232,7 +234,8 @@ func (c *cursor) decodeShort() {
 
 // decodeBlock takes a block with the cpu.GapSlack bytes that follow it.
 func (c *cursor) decodeBlock(block []byte, floor uint32) {
-	n, width := int(block[0]), uint(block[1]%32)
+	n, width := int(block[0]), uint(block[1]%(1<<widthBits))
+	c.packing = packing(block[1] >> widthBits)
 	size := (uint(n)*width + 7) / 8
 	packed := block[2:]
 	if c.apart {
@@ -250,6 +253,8 @@ func (c *cursor) before(doc uint32) int { return cpu.CountBelow(&c.docs, c.n, do
 func (c *cursor) blockPositions() []byte {
 	if e := c.unread; e.Len >= longBlock {
 		c.shared, c.positions = c.pages.readShared(c.list.positions.At+e.At, e.Len)
+	} else if e.Len > 0 && c.packing != 0 {
+		c.positions = c.packing.unpack(&c.unpacked, c.pages.read(&c.positionWindow, c.list.positions.At+e.At, e.Len+unpackSlack), c.n)
 	} else if e.Len > 0 {
 		c.positions = c.pages.read(&c.positionWindow, c.list.positions.At+e.At, e.Len)
 	}

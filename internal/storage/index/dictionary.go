@@ -42,7 +42,7 @@ type dictionary struct {
 	sketcher *sketcher      // if not nil, it is given each term
 
 	lists       listEncoder
-	far         []byte // a buffer
+	list        []byte // a buffer
 	keys, index []byte
 	hashes      []uint32 // of each term
 	last        []byte   // the term before, in the open block
@@ -88,21 +88,16 @@ func (d *dictionary) startBlock(first []byte) {
 
 // addList writes a list, and ends its entry.
 func (d *dictionary) addList(p *termPostings) {
-	var positions extent
+	d.list = d.lists.append(d.list[:0], p)
+	d.blocks = appendUvarint(d.blocks, len(d.list))
+	size := uint64(len(d.list))
 	if len(p.docs) > shortList {
-		positions = d.out.write(p.positions)
+		d.blocks, size = appendUvarint(d.blocks, len(d.lists.positions)), size+d.out.write(d.lists.positions).Len
 	}
-	var size int
-	if before := len(d.near); len(p.docs) <= nearDocs {
-		d.near = d.lists.append(d.near, p)
-		size = len(d.near) - before
+	if d.out.narrow(size, "the postings of one term"); len(p.docs) <= nearDocs {
+		d.near = append(d.near, d.list...)
 	} else {
-		d.far = d.lists.append(d.far[:0], p)
-		size = int(d.out.write(d.far).Len)
-	}
-	d.out.narrow(positions.Len+uint64(size), "the postings of one term")
-	if d.blocks = appendUvarint(d.blocks, size); len(p.docs) > shortList {
-		d.blocks = binary.AppendUvarint(d.blocks, positions.Len)
+		d.out.write(d.list)
 	}
 }
 

@@ -3,14 +3,15 @@ package index
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // A postings list has the docs that hold a term, as gaps, and where each holds it.
 //
 //	up to 64 docs:  | gap uvarint ... | positions |
 //	more:           | block ... | (last doc u32, end of block u32) ... | blocks u32 |   and elsewhere   | positions |
-//	block:          | docs u8 | width u8 | start of its positions uvarint | their length uvarint | gaps, width bits each |
-//	positions:      for each doc, one or more uvarints: gap<<1 | another follows
+//	block:          | docs u8 | packing: 3 bits | width: 5 | start of its positions uvarint | their length uvarint | gaps, width bits each |
+//	positions:      for each doc, one or more uvarints: gap<<1 | another follows; positions.go says how a block packs them
 //
 // A block ends at the first leaf boundary after 64 docs, so a leaf's mask always comes from one block. Tags have no
 // positions. dictionary.go says where lists and positions lie. Before format 5, a block had its positions after its gaps.
@@ -18,6 +19,7 @@ const (
 	shortList    = 64
 	maxBlockDocs = shortList + leafDocs
 	skipBytes    = 8
+	widthBits    = 5
 )
 
 // list is where a term's postings are. The zero value has no docs.
@@ -37,9 +39,12 @@ type termPostings struct {
 }
 
 // listEncoder encodes one list after another.
-type listEncoder struct{ skips []byte }
+type listEncoder struct {
+	skips     []byte
+	positions []byte // of the last list that had blocks
+}
 
-// append appends a list. If that has blocks, their positions are left to the caller.
+// append appends a list. If that has blocks, their positions are left for the caller to write.
 func (e *listEncoder) append(b []byte, p *termPostings) []byte {
 	if len(p.docs) > shortList {
 		return e.appendBlocks(b, p)
@@ -52,19 +57,22 @@ func (e *listEncoder) append(b []byte, p *termPostings) []byte {
 }
 
 func (e *listEncoder) appendBlocks(b []byte, p *termPostings) []byte {
-	start, skips, floor, passed := len(b), e.skips[:0], uint32(0), 0
+	start, skips, floor, rest := len(b), e.skips[:0], uint32(0), p.positions
+	e.positions = slices.Grow(e.positions[:0], len(rest)+8)
 	for docs := p.docs; len(docs) > 0; {
 		n, size := min(len(docs), shortList), 0
 		for n < len(docs) && docs[n]>>leafBits == docs[n-1]>>leafBits {
 			n++
 		}
-		if len(p.positions) > 0 {
-			size = len(p.positions) - passed - len(skipPositions(p.positions[passed:], n))
+		if len(rest) > 0 {
+			size = len(rest) - len(skipPositions(rest, n))
 		}
-		width := gapWidth(docs[:n], floor)
-		b = appendGaps(appendUvarint(appendUvarint(append(b, byte(n), byte(width)), passed), size), docs[:n], floor, width)
+		width, packing, passed := gapWidth(docs[:n], floor), packingFor(rest[:size]), len(e.positions)
+		e.positions = packing.pack(e.positions, rest[:size])
+		b = appendUvarint(appendUvarint(append(b, byte(n), byte(packing)<<widthBits|byte(width)), passed), len(e.positions)-passed)
+		b = appendGaps(b, docs[:n], floor, width)
 		skips = le.AppendUint32(le.AppendUint32(skips, docs[n-1]), uint32(len(b)-start))
-		floor, docs, passed = docs[n-1]+1, docs[n:], passed+size
+		floor, docs, rest = docs[n-1]+1, docs[n:], rest[size:]
 	}
 	e.skips = le.AppendUint32(skips, uint32(len(skips)/skipBytes))
 	return append(b, e.skips...)

@@ -34,7 +34,7 @@ type scout struct {
 	until  uint32   // the docs before it have been taken
 
 	cursor  cursor
-	windows [2]window // for the positions of the rarest word, and of another
+	windows [2]spotWindow // for the positions of the rarest word, and of another
 }
 
 // scoutWord is a term that every match has.
@@ -50,18 +50,28 @@ type spotPair struct {
 	spots [2]docSpots
 }
 
-// docSpots says where the positions of a doc are: among those of its block, after those of so many docs.
+// docSpots says where the positions of a doc are: among those of the docs of its block, after those of the earlier ones.
 type docSpots struct {
-	at           uint64
-	len, earlier uint32
+	at            uint64
+	len           uint32
+	docs, earlier uint8
+	packing       packing
+}
+
+// spotWindow has the positions of the block at some offset, but for those of the docs that it has passed.
+type spotWindow struct {
+	window
+	at                  uint64
+	passed              uint8
+	positions, unpacked []byte
 }
 
 // docSpots returns those of the current doc. No positions of its block may have been read.
 func (c *cursor) docSpots() docSpots {
 	if c.list.docs <= shortList {
-		return docSpots{c.list.At + c.list.Len - uint64(len(c.positions)), uint32(len(c.positions)), uint32(c.i)}
+		return docSpots{c.list.At + c.list.Len - uint64(len(c.positions)), uint32(len(c.positions)), uint8(c.n), uint8(c.i), 0}
 	}
-	return docSpots{c.list.positions.At + c.unread.At, uint32(c.unread.Len), uint32(c.i)}
+	return docSpots{c.list.positions.At + c.unread.At, uint32(c.unread.Len), uint8(c.n), uint8(c.i), c.packing}
 }
 
 // start readies the scout for the terms among the kids of an AND or a phrase, whose lists listOf gives.
@@ -77,7 +87,7 @@ func (k *scout) start(seg *reader, c *condition, listOf func(*condition) list) {
 	k.words = k.words[:min(len(k.words), mostScoutedWords)]
 	k.seg, k.phrase, k.docs, k.passed, k.until = seg, c.op == opPhrase, k.docs[:0], 0, 0
 	for i := range k.windows {
-		k.windows[i].bytes = k.windows[i].bytes[:0]
+		k.windows[i].bytes, k.windows[i].positions = k.windows[i].bytes[:0], nil
 	}
 }
 
@@ -180,7 +190,7 @@ func (k *scout) wantPositions(w *scoutWord) {
 			c.seek(doc)
 			s := c.docSpots()
 			if w.found[i].doc, w.found[i].spots[side] = doc, s; s.len < longBlock {
-				c.pages.want(extent{s.at, uint64(s.len)})
+				c.pages.want(extent{s.at, uint64(s.len) + unpackSlack})
 			}
 		}
 	}
@@ -202,11 +212,18 @@ func (k *scout) siftByPositions(w *scoutWord) {
 }
 
 // spotsOf returns a bit for each of a doc's positions, modulo 64, or all ones if its block has very many.
-func (k *scout) spotsOf(w *window, s docSpots) (spots uint64) {
+func (k *scout) spotsOf(w *spotWindow, s docSpots) (spots uint64) {
 	if s.len >= longBlock {
 		return allDocs
 	}
-	b := skipPositions(k.seg.pages.read(w, s.at, uint64(s.len)), int(s.earlier))
+	if w.at != s.at || w.positions == nil || w.passed > s.earlier {
+		w.at, w.passed, w.positions = s.at, 0, k.seg.pages.read(&w.window, s.at, uint64(s.len)+unpackSlack)
+		if s.packing != 0 {
+			w.positions = s.packing.unpack(&w.unpacked, w.positions, int(s.docs))
+		}
+	}
+	b := skipPositions(w.positions, int(s.earlier-w.passed))
+	w.positions, w.passed = b, s.earlier
 	for v, position := uint64(1), uint64(0); v&1 != 0; spots |= 1 << (position % 64) {
 		v, b = uvarint(b)
 		position += v >> 1
