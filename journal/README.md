@@ -187,6 +187,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Current | Subject |
 | --- | --- |
+| [busy-planners](busy-planners.md) | Why a busy planner collapsed, why no stranger may plan for it, and how a stall is told from an overload |
 | [writes-last](writes-last.md) | Who yields in an overload, and the rate of 1,000 nodes against 0.5.0 |
 | [swing](swing.md) | Why the first price swung among 1,000 nodes, and the median lag in its place |
 | [small-overloads](small-overloads.md) | Overload in small alliances, and on a few slow machines |

@@ -98,7 +98,7 @@ func (n *front) writeSearchMetrics(s exposition) {
 	s.counter("search_releases_total", plans.Releases.Load())
 	s.counter("search_bad_replies_total", plans.BadReplies.Load())
 	s.gauge("lag_seconds", n.mesh.Lag().Seconds())
-	s.gauge("admission_price", float64(n.plans.Admission.Quote(n.clock().Mono)))
+	s.gauge("admission_price", float64(max(n.plans.Admission.Quote(n.clock().Mono), n.plans.Admission.EntryPrice(n.clock().Mono))))
 }
 
 func (s exposition) answerer(a *answer.Answerer) {

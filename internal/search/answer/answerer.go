@@ -170,12 +170,11 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 
 // delay returns what an ask would wait for. Shelves are a head's disk.
 func (a *Answerer) delay(now time.Duration, sender wire.ReturnAddress) admission.Delay {
-	const prompt = 2 * time.Millisecond
 	d := a.queue.Delay(now, sender.Machine)
 	if a.cfg.Store != nil {
 		d.Disk = max(d.Disk, a.cfg.Store.Shelves().Backlog())
 	}
-	d.Clear = d.Clear && d.Disk == 0 && sender.Waited < prompt
+	d.Unread = sender.Waited
 	return d
 }
 

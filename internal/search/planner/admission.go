@@ -30,16 +30,17 @@ func (j *job) admit(n int) bool {
 	if n > 0 && j.tooLate() {
 		return false
 	}
-	// The budget must cover the first wave, or the members that MinCoverage requires if those are fewer.
+	// The budget must cover the first wave, or the members that MinCoverage requires if those are fewer. A count
+	// outranks nobody, so without a word to prove absent it asks all.
 	t := &j.ticket
 	wave := n
-	if j.Since == nil {
+	if j.Since == nil && (!j.Page.Count || j.shape.Worded) {
 		wave = j.shape.FirstWave(n)
 	}
 	t.cost = min(wave, max(int(math.Ceil(float64(n)*j.MinCoverage)), 1))
 	t.bid = t.chance.Bid(float64(t.cost))
 	t.quote(j.start.Mono)
-	return t.budget >= t.cost
+	return min(t.budget, t.chance.Budget(t.control.EntryPrice(j.start.Mono))) >= t.cost
 }
 
 // tooLate reports whether the search has waited so long to begin that it may wait for no reply.

@@ -209,3 +209,21 @@ func TestABacklogRefusesALateSearchThatNeedsOnlyTheDate(t *testing.T) {
 		}
 	}
 }
+
+func TestRepliesThatAllComeLateShowThePlannersOwnBacklog(t *testing.T) {
+	for late, keepsUp := range map[wire.NodeID]bool{0: true, 9: true, 20: false} {
+		w := newWorld(t, 21, 1)
+		for i := range 4000 {
+			w.now = w.now.Add(time.Millisecond)
+			from := wire.NodeID(i*7%20 + 1)
+			reply := ask.Reply{Date: w.now.Wall + int64(from)*1e6} // no two clocks agree
+			if i >= 100 && from <= late {
+				reply.Date -= 100_000
+			}
+			must(t, w.planner.Receive(w.now, from.FirstMachine(), reply.Append(nil)))
+		}
+		if w.planner.cfg.Admission.KeepsUp(w.now.Mono) != keepsUp {
+			t.Errorf("with %d of 20 late, keeping up is not %v", late, keepsUp)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/roster"
 )
 
 // Admission reacts to each long wait as to the start of an overload: it refuses searches, and ends the others early by up to two
@@ -21,30 +20,24 @@ const (
 
 // habit is what a search knows of its own machine's halts. It is zero unless they are to be borne.
 type habit struct {
-	halts  bool
+	borne  bool // they are no sign of an overload, so the other members have no lag
+	halts  bool // they are long and many, and the machine has little to do
 	margin time.Duration
 	read   bool // the last step only waited for readTime
 }
 
-func (p *Planner) habitAt(now time.Duration, r *roster.Roster, line wire.Path) habit {
-	p.cfg.Admission.Worked(now-searchWork, now)
-	if !p.cfg.Admission.MerelySlow(now) || !p.mostAreDistant(r) {
-		return habit{}
+func (p *Planner) habitAt(now time.Duration, line wire.Path) habit {
+	control := p.cfg.Admission
+	if line.Halting {
+		if control.Worked(now-searchWork, now); control.MerelySlow(now) && control.Distant(now) {
+			return habit{borne: true, halts: true, margin: usualWaits * time.Duration(line.UsualWaitMS) * time.Millisecond}
+		}
 	}
-	return habit{halts: true, margin: usualWaits * time.Duration(line.UsualWaitMS) * time.Millisecond}
-}
-
-// mostAreDistant judges by the first members of a roster.
-func (p *Planner) mostAreDistant(r *roster.Roster) bool {
-	sample, far := r.Members[:min(len(r.Members), looked)], 0
-	for i := range sample {
-		far += one(p.cfg.Net.Path(leaderOf(sample[i].ID)).RTT > tuned.Distant/2)
-	}
-	return 2*far >= len(sample)
+	return habit{borne: control.MerelyStalls(now)}
 }
 
 // readsFirst reports whether a step that is so late should wait for readTime.
 func (h *habit) readsFirst(late time.Duration) bool {
-	h.read = h.halts && !h.read && late > halted
+	h.read = h.borne && !h.read && late > halted
 	return h.read
 }

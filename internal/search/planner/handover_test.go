@@ -4,10 +4,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/admission"
 	"tidewater/internal/transport/ask"
 )
 
@@ -122,6 +124,33 @@ func TestASearchStaysAtTheNodeUnlessTheMirrorDoesBetter(t *testing.T) {
 		change(p, &req)
 		if r, handed := p.search(req); handed || r.Coverage.Status != coverage.Complete {
 			t.Errorf("%s: handed over: %v, %s", name, handed, r.Coverage.Status)
+		}
+	}
+}
+
+func TestABusyNodeHandsItsMirrorTheSearchesThatItWouldRefuse(t *testing.T) {
+	for _, c := range []struct {
+		trip   time.Duration
+		paused bool
+		handed bool
+	}{{ms, false, true}, {200 * ms, false, true}, {300 * ms, false, false}, {ms, true, false}} {
+		p := newPair(t)
+		p.owners[0].link.Rate, p.mirror.link.RTT, p.mirror.paused = 0, c.trip, c.paused
+		p.deputy.planner.cfg.Admission = admission.New(0, func() int { return len(p.owners) })
+		control := p.planner.cfg.Admission
+		control.SearchWaited(p.now.Mono, 0, 0)
+		for range 30 {
+			p.now = p.now.Add(30 * ms)
+			control.SearchWaited(p.now.Mono, 0, 30*ms)
+		}
+		for range 5000 {
+			control.Sent(p.now.Mono)
+		}
+		req := p.request("kelp", 5)
+		req.MinCoverage = 1
+		r, handed := p.search(req)
+		if handed != c.handed || (r.Coverage.Status == coverage.Complete) != c.handed || p.planner.Stats.Asks.Load() > 0 || handed && r.Coverage.Probes != 1 {
+			t.Errorf("%+v: handed over: %v, %s", c, handed, r.Coverage.Status)
 		}
 	}
 }

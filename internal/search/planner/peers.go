@@ -16,9 +16,11 @@ const (
 	heardMemory = 30 * time.Second
 	// restTime is how long a swamped machine is left to reply to its last request.
 	restTime = 3 * time.Second
+	// The quickest way from a machine may lengthen by one part in drift of the time, since clocks drift and routes change.
+	drift = 500
 )
 
-// peer is what past requests have shown of one machine. Each reply from it resets every field.
+// peer is what past requests have shown of one machine. Each reply from it resets every field but quickest.
 type peer struct {
 	heardAt time.Duration // of the last reply; zero for none
 	load    time.Duration // the wait in its queue, as it last reported
@@ -30,6 +32,8 @@ type peer struct {
 	askedAt time.Duration // of the last request
 	refused bool          // the status of the last reply was not OK
 	recalls bool          // as the last reply said
+	// quickest is the least that this clock has been ahead of a reply's date as it was read. Zero stands for none.
+	quickest time.Duration
 }
 
 func (p peer) loadAt(now time.Duration) time.Duration {
@@ -75,11 +79,21 @@ func (ps *peers) get(id wire.MachineID) peer {
 	return *ps.at(id)
 }
 
-func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply) {
+// heard returns how much longer the reply took to come than the quickest, if that is known.
+func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply) (transit time.Duration, known bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
-	*p = peer{heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK, recalls: reply.Recalls}
+	var quickest time.Duration
+	if reply.Date != 0 {
+		ahead := now - time.Duration(reply.Date)*time.Microsecond
+		if quickest, known = ahead, p.quickest != 0; known {
+			quickest = min(ahead, p.quickest+(now-p.heardAt)/drift)
+		}
+		transit = ahead - quickest
+	}
+	*p = peer{quickest: quickest, heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK, recalls: reply.Recalls}
+	return transit, known
 }
 
 // asking notes a request to a peer.

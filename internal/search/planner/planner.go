@@ -3,7 +3,7 @@
 // A search passes through these stages in order, each with state of its own:
 //
 //	eliminator  rules members out by the manifests that this node holds, and writes a plan
-//	handover    has the mirror of a node on a poor line do the rest, and is then the last stage
+//	handover    has the mirror of a node that is too busy or on a poor line do the rest, and is then the last stage
 //	screener    buys the keepers' proofs that are worth having before anybody is asked
 //	weigher     runs the screener in a search by relevance, and fixes the weights of the words meanwhile
 //	asker       asks the members that are left, in waves, until no other reply could change the page
@@ -124,6 +124,7 @@ type Planner struct {
 func New(cfg Config) *Planner {
 	p := &Planner{cfg: cfg, serial: cfg.Rand.Uint64() >> (callBits + 1), inboxes: map[uint64]*inbox{}}
 	p.turns.places, p.unreleased.planner = cfg.Workers/2, p.serial+1
+	cfg.Admission.FollowDistance(func(id wire.NodeID) time.Duration { return cfg.Net.Path(leaderOf(id)).RTT })
 	return p
 }
 
@@ -136,7 +137,9 @@ func (p *Planner) Receive(now clock.Instant, from wire.MachineID, body []byte) e
 	} else if err != nil {
 		return fmt.Errorf("answer: %w", err)
 	}
-	p.peers.heard(from, now.Mono, &reply)
+	if transit, known := p.peers.heard(from, now.Mono, &reply); known && from != p.cfg.Self {
+		p.cfg.Admission.Replied(now.Mono, from.Member(), len(body), transit)
+	}
 	p.mu.Lock()
 	in := p.inboxes[reply.ID>>callBits]
 	p.mu.Unlock()

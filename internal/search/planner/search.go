@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner/pacing"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -92,11 +93,8 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 			s.job.Since = req.Since.Under(state.Roster)
 		}
 		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
-		if s.job.prices.Line.Halting {
-			s.job.habit = p.habitAt(now.Mono, state.Roster, s.job.prices.Line)
-		}
-		if s.job.habit.halts {
-			s.job.lag = 0 // the other members have none
+		if s.job.habit = p.habitAt(now.Mono, s.job.prices.Line); s.job.habit.borne {
+			s.job.lag = 0
 		}
 		if req.Favoured || s.job.habit.halts {
 			s.job.ticket.chance = admission.Lucky()
@@ -172,8 +170,10 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 // nextStage begins the stage after the one that is done, and returns nil after the last.
 func (s *Search) nextStage(now time.Duration) stage {
 	s.calls.forget()
-	if _, failed := s.stage.(*handover); failed {
-		s.planner.deputyRests.Store(int64(now + deputyRest))
+	if h, failed := s.stage.(*handover); failed {
+		if !s.plan.refused || h.failure != coverage.Busy { // a busy deputy refuses only some, and this search has lost nothing by it
+			s.planner.deputyRests.Store(int64(now + deputyRest))
+		}
 		return s.screening(now)
 	}
 	if s.collector != nil {

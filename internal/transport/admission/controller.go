@@ -34,9 +34,9 @@ type Controller struct {
 	// asks need may be well able to plan, and would otherwise refuse its own clients alone.
 	waits, planning ratelimit.Mean
 	// longest is of the waits of clients' requests for a core.
-	longest peak
-	passage passage
-	stalls  stalls
+	longest  peak
+	passage  passage
+	distance distance
 
 	mu sync.Mutex
 	// Go starts some searches at once while most queue, so their spells follow a mean, which is unclamped.
@@ -45,7 +45,10 @@ type Controller struct {
 	// lag came with the last wait, and mean is what planning stood at when the last search began.
 	lag, mean time.Duration
 	panel     panel
-	work      work
+	work      fading // the seconds that asks have taken
+	backlog   backlog
+	transits  transits
+	entry     entry
 	// price is the alliance's, and lasting is its integral part. They were set at stepped, from the median lag.
 	// Both count from where writes begin to wait, and searches pay only what is beyond the grace.
 	price, lasting  Price
@@ -66,37 +69,39 @@ const Nobody wire.NodeID = math.MaxUint32
 
 // New returns a Controller for the member self, which has seen no load. Members returns the size of the alliance.
 func New(self wire.NodeID, members func() int) *Controller {
-	c := &Controller{self: self, members: members, relief: relief{}}
+	c := &Controller{self: self, members: members, relief: relief{}, entry: entry{allowance: math.Inf(1)}}
 	c.waits.Memory, c.planning.Memory, c.unclamped.Memory = waitMemory, waitMemory, waitMemory
 	return c
 }
 
-// note takes one wait of any kind.
-func (c *Controller) note(now, lag, wait time.Duration) {
+// note takes one wait of any kind. Lag and wait include means over all messages, and exact is of this piece of work alone.
+func (c *Controller) note(now, lag, wait, exact time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.waitedLocked(now, exact)
 	most := c.all.add(now, wait)
 	c.waits.Add(now, min(wait, most))
 	c.lag = min(lag, most)
 }
 
 // AdmitAsk notes how long an ask waits to be read, for a worker, and for the disk. It reports whether its bid meets this node's own price,
-// and the price of its member's line. The wait to be read does not count at a node that is merely slow.
+// and the price of its member's line. A node that keeps up has no price of its own, and
+// the wait to be read does not count at one that is merely slow.
 func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) bool {
 	c.passage.noteSearch(now)
 	lag += queued.Disk
-	c.note(now, lag, lag+queued.Common)
-	c.stalls.note(now, queued)
-	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.MerelySlow(now) || c.catchesUp(now))
+	c.note(now, lag, lag+queued.Common, max(queued.Unread, queued.Common)+queued.Disk)
+	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.MerelySlow(now) || c.KeepsUp(now))
 }
 
 // SearchWaited notes the lag as a search begins, and how long it has waited to.
 func (c *Controller) SearchWaited(now, lag, waited time.Duration) {
 	c.TurnWaited(now, waited)
 	wait := max(lag, waited)
-	c.note(now, lag, wait)
+	c.note(now, lag, wait, waited)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	wait = max(wait, c.transits.own(now))
 	c.unclamped.Add(now, min(wait, maxWait))
 	c.planning.Add(now, min(wait, max(c.searches.add(now, c.unclamped.At(now)), c.all.most(now))))
 	c.mean = c.planning.At(now)
@@ -110,6 +115,7 @@ func (c *Controller) OwnPrice(now time.Duration) Price { return ownPrice(c.waits
 
 // Report returns what this node tells others.
 func (c *Controller) Report(now time.Duration) Report {
+	c.Distant(now) // which reportLocked goes by
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stepLocked(now)
@@ -118,7 +124,7 @@ func (c *Controller) Report(now time.Duration) Report {
 
 func (c *Controller) reportLocked(now time.Duration) Report {
 	r := Report{Lasting: uint8(math.Round(float64(beyondGrace(c.lasting)) * stepsInUnit))}
-	if now-c.all.noted <= stillness {
+	if now-c.all.noted <= stillness && !c.merelyStallsLocked(now) {
 		r.Lag = c.lag
 	}
 	return r
@@ -187,9 +193,9 @@ func (c *Controller) Quote(now time.Duration) Price {
 }
 
 // TooLate reports whether a search must be refused for the time that it waited to begin, with so much of its deadline
-// left. It would wait as long again for each reply, and again to write its own. One that only lay through a pause may run.
+// left. It would wait as long again for each reply, and again to write its own. One that only lay through a pause or a stall may run.
 func (c *Controller) TooLate(now, waited, left time.Duration) bool {
-	if waited <= max(behind, left/6) {
+	if waited <= max(behind, left/6) || c.MerelyStalls(now) {
 		return false
 	}
 	c.mu.Lock()
@@ -205,7 +211,7 @@ func (c *Controller) AskTooLate(now, waited, budget time.Duration) bool {
 	}
 	c.passage.noteSearch(now)
 	c.longest.add(now, min(waited, maxWait))
-	if c.note(now, waited, waited); waited < budget && c.MerelySlow(now) {
+	if c.note(now, waited, waited, waited); waited < budget && (c.MerelySlow(now) || c.KeepsUp(now)) {
 		return false
 	}
 	c.mu.Lock()
@@ -217,8 +223,12 @@ func (c *Controller) AskTooLate(now, waited, budget time.Duration) bool {
 // the cores are short, the kernel makes a process that has just worked wait for many times the mean lag.
 // Even one with no lag of its own may have to sit out sitOut rounds of the others, after one large write.
 // The means say little of the longest wait, so the margin also has room for twice the longest of late.
+// A node that merely stalls goes by that alone, less the leeway that a reply has past its deadline.
 func (c *Controller) Margin(now, lag time.Duration) time.Duration {
-	const calm, priced, sitOut = 3, 12, 60
+	const calm, priced, sitOut, leeway = 3, 12, 60, 100 * time.Millisecond
+	if c.MerelyStalls(now) {
+		return max(2*c.longest.at(now)-leeway, 0)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	price := float64(beyondGrace(c.price))

@@ -15,8 +15,8 @@ type Delay struct {
 	Line time.Duration
 	// Disk is how much longer than usual a job then waits for each of its reads.
 	Disk time.Duration
-	// Clear says that the job has found nothing before it, in the queue or at the disk. A caller that has let it lie unread sets it to false.
-	Clear bool
+	// Unread is how long the job has lain at this machine already. The caller sets it.
+	Unread time.Duration
 }
 
 // start is the start of a short job.
@@ -60,7 +60,7 @@ func (q *Queue[T]) Delay(now time.Duration, from wire.MachineID) (d Delay) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var newest time.Duration
-	if d.Clear = q.jobs == 0 && d.Disk == 0; q.jobs > 0 {
+	if q.jobs > 0 {
 		idle := max(now-q.lastStart, 0)
 		d.Common, newest = q.newest.common(now, q.self)+idle, q.newest[0].waited()+idle
 	}

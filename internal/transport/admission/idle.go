@@ -1,12 +1,9 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // A slow machine has long waits however little it has to do, and refusing that little would not shorten them. So a node
-// is taken to be merely slow while the other members are calm, and its asks take little of its time.
+// is taken to be merely slow while the other members are calm, and its asks and searches take little of its time.
 const (
 	// calmLag is the most that the median lag may be, of at least calmSeats other members that were heard within calmMemory.
 	calmLag, calmSeats, calmMemory = time.Millisecond, 3, 10 * time.Second
@@ -16,25 +13,18 @@ const (
 	overhead = 100 * time.Microsecond
 )
 
-// work is the time that asks have lately taken. It decays.
-type work struct{ sum, noted time.Duration }
-
-func (w *work) at(now time.Duration) time.Duration {
-	return time.Duration(float64(w.sum) * math.Exp(-float64(max(now-w.noted, 0))/float64(workMemory)))
-}
-
 // Worked takes the times between which an ask ran.
 func (c *Controller) Worked(from, to time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.work = work{c.work.at(to) + to - from + overhead, max(to, c.work.noted)}
+	c.work.add(to, workMemory, (to - from + overhead).Seconds())
 }
 
 // MerelySlow reports whether any long waits here are no overload.
 func (c *Controller) MerelySlow(now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.panel.calm(now) && float64(c.work.at(now)) < littleWork*float64(workMemory)
+	return c.panel.calm(now) && c.work.rate(now, workMemory)+c.entry.caused.rate(now, backlogMemory)*overhead.Seconds() < littleWork
 }
 
 func (p *panel) calm(now time.Duration) bool {

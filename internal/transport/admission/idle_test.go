@@ -26,7 +26,7 @@ func TestOnlyANodeThatIsMerelySlowRefusesNoAsk(t *testing.T) {
 				b.Heard(b.now, other, Report{Lag: c.lag})
 			}
 			b.Worked(b.now-c.work, b.now)
-			admitted = b.AdmitAsk(b.now, wait, Delay{}, 1)
+			admitted = b.AdmitAsk(b.now, wait, Delay{Unread: wait}, 1)
 		}
 		if late := b.AskTooLate(b.now, 400*ms, 700*ms); late != c.refuses {
 			t.Errorf("%s: too late with time left: %v", name, late)

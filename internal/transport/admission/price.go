@@ -13,10 +13,11 @@
 //	price  how scarce time is: zero below capacity, and each unit divides the load by about e
 //	bid    the highest price at which a search or a write runs, from its cost and one random draw
 //
-// There are two prices. The alliance's follows the median lag of the members, and refuses work before it starts.
+// There are three prices. The alliance's follows the median lag of the members, and refuses work before it starts.
 // A node's own follows its waits, and refuses only what would run there. So a few saturated machines cost only the
 // searches that they are asked for. A wait that only one member has raises only that member's price. Writes also
-// pay for members that are behind, who may be their witnesses.
+// pay for members that are behind, who may be their witnesses. The price of entry refuses a busy planner's new
+// searches, before its archive's asks have any price.
 //
 // The package does no I/O, and takes times on the monotonic clock. journal/admission.md has the measurements.
 package admission
