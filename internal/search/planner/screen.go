@@ -48,6 +48,9 @@ func (s *screener) beginRound(now time.Duration) bool {
 		left += one(!s.targets[i].judgement.RuledOut())
 	}
 	need := s.shape.Need(left)
+	if s.Since != nil || s.Page.Order == query.Relevance { // nobody is outranked
+		need = 1
+	}
 	if s.MaxFanout >= 0 && left > s.MaxFanout { // any proof may bring the search within its limit
 		need = atAnyCost
 	}
