@@ -119,8 +119,8 @@ func (l *Layer) checksum(at uint32, b []byte) uint32 {
 // AppendSent appends up to n bytes of the layer as it is sent, from an offset, unless they are damaged, or
 // not in memory. A Fetcher brings them there.
 func (l *Layer) AppendSent(dst []byte, offset, n int) (_ []byte, ok bool) {
-	r, size := reader{careful: true}, len(dst)
-	defer r.End()
+	r, size := borrow(nil, false), len(dst)
+	defer r.giveBack()
 	if !r.read([]*Layer{l}, func() {
 		dst = append(dst, r.bytes(l, uint32(headerSize+offset), uint32(min(n, l.SentSize()-offset)))...)
 	}) {
@@ -132,8 +132,8 @@ func (l *Layer) AppendSent(dst []byte, offset, n int) (_ []byte, ok bool) {
 // scan gives all of a layer but its checksums to take, a piece at a time, until that fails.
 func (l *Layer) scan(take func(at uint32, piece []byte) error) (err error) {
 	const pieceBytes = 512 * summedBytes
-	r := reader{careful: true, waits: true}
-	defer r.End()
+	r := borrow(nil, true)
+	defer r.giveBack()
 	for at := uint32(0); at < l.sumsAt && err == nil; at += pieceBytes {
 		var piece []byte
 		if !r.read([]*Layer{l}, func() { piece = r.bytes(l, at, min(pieceBytes, l.sumsAt-at)) }) {
@@ -178,8 +178,9 @@ func Load(label Label, in Extent, release func()) (*Layer, error) {
 	}
 	const summed = summedBytes + sumSize
 	l.sumsAt = uint32(max(in.Size-(in.Size+summed-1)/summed*sumSize, 0))
-	r, fits := reader{careful: true, waits: true, sparse: true}, in.Size == l.Size()
-	defer r.End()
+	r, fits := borrow(nil, true), in.Size == l.Size()
+	defer r.giveBack()
+	r.sparse = true
 	sound := fits && r.read([]*Layer{l}, func() {
 		h := r.bytes(l, 0, headerSize)
 		l.layout, fits = newLayout(label.Shape.depth, int64(number(h, 0)), int64(number(h, 1)), int64(number(h, 2)), uint8(number(h, 3)))

@@ -37,8 +37,8 @@ func open(label Label, sent []byte, below *Slice, most int, top *pageDigests) (*
 	(&indexer{Layer: l, hasher: h}).indexPages()
 
 	var room [8]*Layer
-	r, layers := reader{hasher: h, careful: true, waits: true}, append(append(room[:0], below.layers()...), l)
-	defer r.End()
+	r, layers := borrow(h, true), append(append(room[:0], below.layers()...), l)
+	defer r.giveBack()
 	if top != nil {
 		r.noted = pageDigests{layer: l, all: make([]Digest, 1<<(depth-entry.SliceBits))}
 		if below != nil && top.all != nil && top.root == below.Top().root {

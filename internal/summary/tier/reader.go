@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync"
 
 	"tidewater/internal/base/pagecache"
 	"tidewater/internal/summary/entry"
@@ -25,6 +26,24 @@ type reader struct {
 	pages    pagecache.Reader
 
 	known, noted pageDigests // while a Pile opens a layer: those below it, and its own
+}
+
+var readers = sync.Pool{New: func() any { return new(reader) }}
+
+// borrow returns a careful reader that has the room of earlier ones. The caller keeps nothing that it has read, and calls giveBack.
+func borrow(h *hasher, waits bool) *reader {
+	lent, _ := readers.Get().(*reader)
+	lent.hasher, lent.careful, lent.waits, lent.sparse = h, true, waits, false
+	return lent
+}
+
+func (r *reader) giveBack() {
+	const mostRoom = 256 << 10
+	r.End()
+	r.hasher, r.known, r.noted = nil, pageDigests{}, pageDigests{}
+	if cap(r.room) <= mostRoom {
+		readers.Put(r)
+	}
 }
 
 func (r *reader) begin() { r.failed, r.missed, r.room = false, false, r.room[:0] }
