@@ -21,6 +21,7 @@ type Client struct {
 	expectedUntil atomic.Int64  // see ExpectSegments
 
 	backlog backlog
+	rounds  rounds
 
 	mu    sync.Mutex
 	peers map[layout.Key]*peer

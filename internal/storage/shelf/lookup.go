@@ -109,15 +109,27 @@ type finding struct {
 // Find yields the place of each of some ids that a live doc of the table has. It calls no shelf for ids that the
 // segments' bounds rule out, as they do a new serial number.
 func (c *Client) Find(t *layout.Table, ids []string, among []int, p Patience, yield func(i int, at layout.Doc)) error {
+	if len(ids) <= sharedIDs && len(among) == len(t.Segments) && len(t.Shelves) >= wideCalls && len(mayHave(t, ids, among)) >= wideCalls {
+		return c.findTogether(t, ids, p, yield)
+	}
+	return c.find(t, ids, among, p, yield)
+}
+
+// mayHave returns those of some segments that may have a live doc with one of some ids.
+func mayHave(t *layout.Table, ids []string, among []int) (segments []int) {
+	for _, segment := range among {
+		if t.Live(segment) > 0 && slices.ContainsFunc(ids, t.Segments[segment].Bounds.MayHaveID) {
+			segments = append(segments, segment)
+		}
+	}
+	return segments
+}
+
+func (c *Client) find(t *layout.Table, ids []string, among []int, p Patience, yield func(i int, at layout.Doc)) error {
 	var s *scatter
 	for first := 0; first < len(ids); first += mostIDs {
 		f := finding{t, ids[first:min(first+mostIDs, len(ids))], func(i int, at layout.Doc) { yield(first+i, at) }}
-		var segments []int
-		for _, segment := range among {
-			if t.Live(segment) > 0 && slices.ContainsFunc(f.ids, t.Segments[segment].Bounds.MayHaveID) {
-				segments = append(segments, segment)
-			}
-		}
+		segments := mayHave(t, f.ids, among)
 		if segments == nil {
 			continue
 		}
