@@ -17,6 +17,8 @@ const (
 	batchRequests = 64
 	// gapPages is the most pages that are read only to make one request of two.
 	gapPages = 6
+	// expectedPages is how many of those one miss brings in, while their quota has room.
+	expectedPages = 8
 )
 
 // batch is the pages that one reader sent for at once. Each has a frame, which is the batch's alone until it ends.
@@ -89,6 +91,11 @@ func (c *Cache) claim(all []wanted) (_ *batch, left int) {
 	if len(b.pages) == 0 {
 		return nil, 0
 	}
+	for i, n := 0, len(b.pages); i < n && len(b.pages)+expectedPages <= most && c.frames.quotaLeft() > batchPages; i++ {
+		if p := b.pages[i]; p.queue > mainQueue {
+			b.widenLocked(p.wanted)
+		}
+	}
 	b.sort()
 	for i, n := 0, len(b.pages); i < n-1 && c.Cold(); i++ {
 		from, next := b.pages[i].wanted, b.pages[i+1].wanted
@@ -99,6 +106,17 @@ func (c *Cache) claim(all []wanted) (_ *batch, left int) {
 		}
 	}
 	return b, left
+}
+
+// widenLocked adds the expected pages on either side of one, within its aligned run and up to any that is held.
+func (b *batch) widenLocked(w wanted) {
+	add := func(page uint32) bool {
+		return int(page) < len(w.file.slots) && w.file.outlook.likelihoodOf(page) < Possible && b.addLocked(wanted{w.file, page})
+	}
+	for page := w.page; page%expectedPages > 0 && add(page-1); page-- {
+	}
+	for page := w.page + 1; page%expectedPages > 0 && add(page); page++ {
+	}
 }
 
 // bridgeLocked adds a page that lies between two wanted ones, even if the cache has it.

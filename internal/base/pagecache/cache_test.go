@@ -434,3 +434,15 @@ func TestAnIdleCacheReadsInOnlyLargeFilesThatTheKernelLacks(t *testing.T) {
 	}
 	<-c.woken
 }
+
+func TestAMissOfAnExpectedPageBringsItsExpectedNeighbours(t *testing.T) {
+	c := New(1200 * PageBytes)
+	w := newTwin(t, c, "direct", 1, 100*PageBytes)
+	w.outlook = newOutlook(Forecast{Likely: {{18 * PageBytes, 60 * PageBytes}}}, 100)
+	for _, page := range []int{20, 80} {
+		w.expect(t, new(Reader), page*PageBytes, 1)
+	}
+	if s := c.Stats(); !w.Holds(18*PageBytes, 6*PageBytes) || s.Reads != 2 || s.Misses != 7 {
+		t.Errorf("%+v", s)
+	}
+}

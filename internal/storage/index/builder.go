@@ -69,7 +69,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		leaders:  newLeaderFinder(uint32(docs)),
 		ticks:    make([]byte, 0, leaves(uint32(docs))*tickBytes),
 		ids:      newTable(docs),
-		idFilter: emptyIDFilter(docs),
+		idFilter: emptyIDFilter(docs, idsPerBlock),
 	}
 	b.terms = dictionary{out: &b.out, outline: &b.outline}
 	for _, d := range derived {

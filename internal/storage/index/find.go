@@ -49,7 +49,7 @@ type idSearch struct {
 
 // mayBeIn is false if there are many ids, and all lie beyond those of a segment, as new serial ones do.
 func (f *finder) mayBeIn(seg *Segment) bool {
-	if len(f.ids) < len(f.waiting) || !seg.has(boundsSection, boundsVersion) {
+	if len(f.ids) < len(f.waiting) {
 		return true
 	}
 	if f.sought.leastID == nil {
@@ -57,8 +57,16 @@ func (f *finder) mayBeIn(seg *Segment) bool {
 			f.sought.addID(wire.Borrowed(id.text))
 		}
 	}
-	b, err := seg.Bounds()
-	return err != nil || compareIDs(f.sought.leastID, b.greatestID) <= 0 && compareIDs(b.leastID, f.sought.greatestID) <= 0
+	b := seg.storedBounds()
+	return b == nil || compareIDs(f.sought.leastID, b.greatestID) <= 0 && compareIDs(b.leastID, f.sought.greatestID) <= 0
+}
+
+// storedBounds returns nil if the segment has none, or they cannot be read.
+func (s *Segment) storedBounds() (b *Bounds) {
+	if s.has(boundsSection, boundsVersion) {
+		b, _ = s.Bounds()
+	}
+	return b
 }
 
 // findIn seeks all the ids in one segment. With many ids it prefetches ahead within the segment. A few go through
@@ -102,6 +110,8 @@ func (f *finder) start(next idSearch) {
 func (f *finder) lookUp(p idSearch) {
 	if !p.segment.pages.cold() {
 		f.confirm(p)
+	} else if b := p.segment.storedBounds(); b != nil && !b.MayHaveID(f.ids[p.id].text) {
+		return
 	} else if f.passed = append(f.passed, p); len(f.passed) == aheadDocs {
 		f.lookUpPassed()
 	}

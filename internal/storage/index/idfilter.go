@@ -3,7 +3,7 @@ package index
 import "math/bits"
 
 // idFilter is a Bloom filter of a segment's ids. Every new record is sought in every segment, and the filter rules out
-// all but one absent id in 200 by reading one cache line. It is a third of the size of the id table. Each block has a
+// all but one absent id in 700 by reading one cache line. It is under half the size of the id table. Each block has a
 // checksum of its own, so a filter that is in memory is read in place, with no check of its pages.
 //
 //	block: | 7 words, u64, in each of which an id sets one bit | checksum u64 |
@@ -15,12 +15,13 @@ const (
 	idFilterSection, idFilterVersion = "id filter", 1
 
 	idBlockWords = 7
-	idsPerBlock  = 36
+	// A segment's filter has idsPerBlock, and that of a sketch termsPerBlock. A reader needs neither.
+	idsPerBlock, termsPerBlock = 28, 36
 )
 
 type idBlock = [cacheLine]byte
 
-func emptyIDFilter(ids int) idFilter { return make(idFilter, (ids/idsPerBlock+1)*cacheLine) }
+func emptyIDFilter(keys, perBlock int) idFilter { return make(idFilter, (keys/perBlock+1)*cacheLine) }
 
 // blockOf returns the number of an id's block. The filter must not be empty.
 func (f idFilter) blockOf(id Key) uint64 { return uint64(id.high) * uint64(len(f)/cacheLine) >> 32 }

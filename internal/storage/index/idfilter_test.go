@@ -8,7 +8,7 @@ import (
 
 func TestIDFilterPassesFewAbsentIDs(t *testing.T) {
 	const ids = 50_000
-	s := &Segment{idFilter: emptyIDFilter(ids)}
+	s := &Segment{idFilter: emptyIDFilter(ids, idsPerBlock)}
 	for i := range ids {
 		s.idFilter.add(NewKey(fmt.Sprint("cast-", i)))
 	}
@@ -21,7 +21,7 @@ func TestIDFilterPassesFewAbsentIDs(t *testing.T) {
 			t.Fatalf("%s is ruled out", id.text)
 		}
 	}
-	if absent := passed - ids; absent > ids/150 {
+	if absent := passed - ids; absent > ids/500 {
 		t.Errorf("%d of %d absent ids pass", absent, ids)
 	}
 }

@@ -140,7 +140,7 @@ func (k *sketcher) endTerm(term []byte) {
 func (k *sketcher) encode(hasTerms bool) []byte {
 	var filter idFilter
 	if hasTerms {
-		filter = emptyIDFilter(len(k.keys))
+		filter = emptyIDFilter(len(k.keys), termsPerBlock)
 		for _, key := range k.keys {
 			filter.add(Key{hash: key.hash, high: key.high})
 		}
