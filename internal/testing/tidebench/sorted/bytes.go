@@ -6,12 +6,12 @@ import "tidewater/internal/local/corpus"
 type RecordBytes struct{ Segment, Entries int64 }
 
 // UsualBytes is the mean of the field corpus.
-var UsualBytes = RecordBytes{156, 30}
+var UsualBytes = RecordBytes{152, 30}
 
-// BytesOf goes by an archive's footprints, ids and reach. That fitted seven unlike archives, with segments of 145 to 176 bytes, within 2%.
+// BytesOf goes by an archive's footprints, ids and reach. That fitted seven unlike archives, with segments of 141 to 172 bytes, within 2%.
 func BytesOf(c *corpus.Corpus, archive int) RecordBytes {
 	const sample = 1000
-	a, points, b := &c.Members[archive], int64(0), RecordBytes{130, 23}
+	a, points, b := &c.Members[archive], int64(0), RecordBytes{126, 23}
 	var r corpus.Record
 	for i := range int64(sample) {
 		c.Locate(&r, corpus.Version{Key: corpus.Key{Archive: archive, Index: uint64(a.Size * i / sample)}})
