@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/ask"
 )
 
@@ -150,4 +151,22 @@ func hintsSpareProofs(t *testing.T, w *world) {
 		r, _ := w.search(w.pageOf("dune AND marsh", false))
 		wantMissing(t, r, coverage.Complete)
 	})
+}
+
+// aLargeArchiveIsAskedEarly gives one of the two holders 580 ms of work and a round trip of 80. No keeper answers, and the others are farther.
+func aLargeArchiveIsAskedEarly(t *testing.T, w *world) {
+	const large = 41
+	w.t = t
+	w.spread(3, 200*ms)
+	for _, o := range w.owners {
+		o.alter = func(op ask.Op, r *ask.Reply) { r.ID *= uint64(one(op != ask.OpProve)) }
+	}
+	o := w.owners[large]
+	o.link.RTT, o.delay, o.asks = 80*ms, 580*ms, 0
+	defer func() { o.delay = 0 }()
+	w.view.Write(func(s *view.State) { s.Entries[large].Records = 1e9 })
+	r, _ := w.search(w.pageOf("dune AND marsh", false))
+	if wantMissing(t, r, coverage.Complete); o.asks != 1 {
+		t.Errorf("it was asked %d times", o.asks)
+	}
 }

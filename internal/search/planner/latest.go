@@ -36,10 +36,12 @@ func (a *asker) latest(p prospect, floor int64, o outlook) time.Duration {
 		return never
 	case p.inquiries > 0 && (p.doubted(floor) || p.tests > 0 && len(p.hints) > 0):
 		return last
-	case p.inquiries > 0 && o.sparing:
+	case p.inquiries > 0 && o.sparing && !a.nearlyCertain(p.target):
 		return max(last, s.Ends-trip-tuned.LastSlack)
 	case o.wide:
 		return 0
+	case a.labours(p.target) && s.Slowest > tuned.CheapTrip: // it waits only for the floor of quick neighbours
+		return min(a.start.Mono+tuned.LargeWait, s.Ends-trip-tuned.SlowWork)
 	case (p.inquiries == 0 || a.prober.hints) && trip > tuned.CheapTrip && (a.loose(p) || p.hope == a.queue.top):
 		return min(last-trip, s.Ends-trip-tuned.SlowWork) - o.lead
 	case p.inquiries > 0, p.bound == unbounded, a.likely(p):
@@ -48,6 +50,17 @@ func (a *asker) latest(p prospect, floor int64, o outlook) time.Duration {
 		return never
 	}
 	return last
+}
+
+// labours reports whether a target is likely to take long. A large archive seeks words that have loose bounds and no area in
+// most of its segments, and must wait for the slowest of its shelves.
+func (a *asker) labours(t *target) bool {
+	return t.records >= int64(tuned.LargeRecords) && a.shape.Worded && !a.prices.Placed && !a.times.Tight
+}
+
+// nearlyCertain reports whether a target is so vast that its hints would seldom spare it.
+func (a *asker) nearlyCertain(t *target) bool {
+	return a.prober.hints && a.labours(t) && t.records >= int64(tuned.VastRecords) && (a.prober.keys() > 1 || a.ofThePast)
 }
 
 // tripTo returns the round trip to the machine of a target that would be asked.

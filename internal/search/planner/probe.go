@@ -77,7 +77,7 @@ func (p *prober) inquire(now time.Duration, q *inquiry, k keeperChoice) {
 func (p *prober) probe(now time.Duration, index int, k keeperChoice) {
 	q := p.inquiries[index]
 	q.keepers, q.waiting, q.transfer = append(q.keepers, k.id), q.waiting+1, p.prices.TimeToProve(k.path, len(q.targets))
-	q.hedgeAt = now + k.path.RTT + k.path.RTT/4 + 2*q.transfer + hedgeAfter + 6*p.lag
+	q.hedgeAt = now + k.path.RTT + k.path.RTT/4 + 2*q.transfer + hedgeAfter + 6*p.lag + time.Duration(len(q.targets))*tuned.ClaimWait
 	p.sent++
 	p.net.send(now, k.id, index, false, ask.Request{Op: ask.OpProve, Payload: q.payload})
 }

@@ -126,5 +126,9 @@ func (a *asker) bodies(now time.Duration, p prospect, first bool, n int) int {
 	if p.trip > tuned.CheapTrip && p.bound == unbounded && p.hope < query.Newest.Rank(lately) && a.Page.Order == query.Newest && !a.likely(p) {
 		return 0 // it is asked only to be counted
 	}
-	return a.times.Bodies(now, p.trip, int(p.place), first, n)
+	bodies := a.times.Bodies(now, p.trip, int(p.place), first, n)
+	if a.labours(p.target) { // a second ask would take as long again
+		return max(bodies, a.shape.BodiesOfLarge(p.records))
+	}
+	return bodies
 }

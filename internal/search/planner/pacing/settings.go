@@ -32,6 +32,13 @@ type Settings struct {
 
 	// SlowWork is the time that a slow machine may take. Among the many that loose bounds leave, some are slow.
 	SlowWork time.Duration
+	// An archive of LargeRecords may need all of that time for a wide search. It is asked within LargeWait of the start.
+	LargeRecords float64
+	LargeWait    time.Duration
+	// It sends its share of a page's records with its first reply, which at VastRecords is all of them. Such a one does not wait for late hints.
+	VastRecords float64
+	// ClaimWait is the time that a keeper is allowed for each claim, which may take a read from its disk.
+	ClaimWait time.Duration
 	// FewUnready is so few targets that asking the farthest costs less than the risk of waiting for their proofs.
 	FewUnready int
 	// A target with FarBehind pages' worth of tight bounds ahead of it waits for a wave, however distant it is.
@@ -90,7 +97,8 @@ var Tuned = Settings{
 	Turnaround: 100 * time.Millisecond, WaveWait: 20 * time.Millisecond,
 
 	Leaders: 4, UsualLimit: 10, WordlessWave: 12, TightShare: 0.6, FloorFrom: 20, HungryGrowth: 3,
-	SlowWork: 450 * time.Millisecond, FewUnready: 32, FarBehind: 8, BarrenReplies: 8,
+	SlowWork: 450 * time.Millisecond, LargeRecords: 32e6, VastRecords: 384e6, LargeWait: 70 * time.Millisecond, ClaimWait: 250 * time.Microsecond,
+	FewUnready: 32, FarBehind: 8, BarrenReplies: 8,
 	HintedFrom: 128, HintedInArea: 96, WideShare: 0.9,
 	Narrow: 64, LaterBodies: 1024, HastyBodies: 4096,
 

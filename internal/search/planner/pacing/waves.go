@@ -108,3 +108,8 @@ func (s *Schedule) Bodies(now, trip time.Duration, place int, firstWave bool, n 
 	}
 	return min(s.Limit, max(4*s.Limit/n, 4))
 }
+
+// BodiesOfLarge returns the fewest records that an archive of at least LargeRecords should send with its hits.
+func (s Shape) BodiesOfLarge(records int64) int {
+	return int(math.Ceil(float64(s.Limit) * min(float64(records)/Tuned.VastRecords, 1)))
+}
