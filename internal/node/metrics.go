@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/VictoriaMetrics/metrics"
 
@@ -149,6 +151,10 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.counter(`gossip_rejected_total{cause="malformed"}`, g.Malformed)
 	s.counter(`gossip_rejected_total{cause="rate"}`, g.Limited+g.Throttled)
 	s.gauge("kept_bytes", float64(g.Kept.Bytes))
+	awaited := n.plans.Gossip.AwaitedLayers()
+	for _, archive := range slices.Sorted(maps.Keys(awaited)) {
+		s.gauge(fmt.Sprintf("kept_awaited_bytes{archive=%q}", archive), float64(awaited[archive]))
+	}
 	s.counter("kept_received_bytes_total", g.Kept.BytesReceived)
 	s.counter("kept_rejected_total", g.Kept.Rejected)
 	s.counter("kept_disk_errors_total", g.Kept.DiskErrors)

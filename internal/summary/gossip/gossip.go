@@ -165,6 +165,9 @@ func (g *Gossip) Stats() Stats {
 	return stats
 }
 
+// AwaitedLayers is the keeper's Awaited.
+func (g *Gossip) AwaitedLayers() map[string]int64 { return g.keeper.Awaited() }
+
 // Tick does what is due, and returns how long it is until the next Tick.
 func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	release, wait := g.tickPublisher(now)

@@ -247,3 +247,16 @@ func (k *Keeper) Receive(now time.Duration, from wire.MachineID, body []byte) (e
 	}
 	return nil
 }
+
+// Awaited returns, by archive, about the bytes that this node still needs of the large tier that it is fetching as its duty.
+func (k *Keeper) Awaited() map[string]int64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	awaited := map[string]int64{}
+	for _, f := range k.fetching {
+		if m, ok := k.roster.ByID(f.owner); ok && f.duty && !offered(&f.Listed, nil) {
+			awaited[m.Archive] = int64(f.LayerSize) * int64(f.slices.len())
+		}
+	}
+	return awaited
+}

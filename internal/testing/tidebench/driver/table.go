@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -37,12 +38,7 @@ func (r *Report) findings() (text string) {
 }
 
 // String returns the report as a table for people.
-func (r *Report) String() string { return r.table(true) }
-
-// Brief leaves out the costs of counts, and who spoiled the searches.
-func (r *Report) Brief() string { return r.table(false) }
-
-func (r *Report) table(full bool) string {
+func (r *Report) String() string {
 	var text strings.Builder
 	text.WriteString(r.heading())
 	rows := "kind\tsent\tgood%\tcomplete%\tpartial%\trefused%\tfailed%\tp50 ms\tp99 ms\tmax ms\teligible\tasked\t" +
@@ -57,9 +53,30 @@ func (r *Report) table(full bool) string {
 	for _, kind := range append(slices.Sorted(maps.Keys(r.Kinds)), allKinds) {
 		rows += kind + "\t" + r.Uncounted[kind].costs() + r.Counted[kind].costs() + "\n"
 	}
-	if full {
-		writeTable(&text, rows)
+	writeTable(&text, rows)
+	return text.String() + r.totals() + r.Spoiled.line("archive") + r.SpoiledByHost.line("host") + r.troubles(8) + r.findings()
+}
+
+// Brief is a narrow String, for a run whose sample is not checked yet. It has the kinds with most bad answers first.
+func (r *Report) Brief() string {
+	const mostKinds = 12
+	var text strings.Builder
+	bad := map[string]int{}
+	for kind, s := range r.Kinds {
+		bad[kind] = s.Sent - int(math.Round(s.Good*float64(s.Sent)))
 	}
+	rows := "kind\tsent\tbad\tgood%\tp50 ms\tp99 ms\teligible\tasked\t\n"
+	for _, kind := range byCount(bad)[:min(len(bad), mostKinds)] {
+		s := r.Kinds[kind]
+		rows += fmt.Sprintf("%s\t%d\t%d\t%.2f\t%.0f\t%.0f\t%.1f\t%.1f\t\n", kind, s.Sent, bad[kind], 100*s.Good, s.Latency.P50, s.Latency.P99, s.Eligible, s.Asked)
+	}
+	writeTable(&text, rows)
+	return text.String() + r.totals() + r.troubles(6)
+}
+
+// totals returns the lines on requests, writes, lost machines and the driver.
+func (r *Report) totals() string {
+	var text strings.Builder
 	fmt.Fprintf(&text, "requests a search: %.1f, and %.1f with no count\n", r.All.requests(), r.Uncounted[allKinds].requests())
 	fmt.Fprintf(&text, "%.0f asks a second; with no count %v; with one %v\n", r.All.Asked*float64(r.All.Sent)/r.Duration, r.Uncounted[allKinds].Latency, r.Counted[allKinds].Latency)
 	if len(r.SentASearch) > 0 {
@@ -82,14 +99,14 @@ func (r *Report) table(full bool) string {
 	if r.SendDelay.Max > 0 {
 		fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v\n", r.DriverCores, r.SendDelay)
 	}
-	if full {
-		text.WriteString(r.Spoiled.line("archive") + r.SpoiledByHost.line("host"))
+	return text.String()
+}
+
+func (r *Report) troubles(most int) (text string) {
+	for _, trouble := range byCount(r.Troubles)[:min(len(r.Troubles), most)] {
+		text += fmt.Sprintf("%8d x %s\n", r.Troubles[trouble], trouble)
 	}
-	troubles := byCount(r.Troubles)
-	for _, trouble := range troubles[:min(len(troubles), 8)] {
-		fmt.Fprintf(&text, "%8d x %s\n", r.Troubles[trouble], trouble)
-	}
-	return text.String() + r.findings()
+	return text
 }
 
 func writeTable(text *strings.Builder, rows string) {

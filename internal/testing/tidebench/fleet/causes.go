@@ -36,7 +36,7 @@ func (m *machine) causes(ctx context.Context, t *trial, log *driver.Log, all []s
 		return q.machines(t)
 	}
 	q.missed = m.missedCalls(ctx, t, slices.Collect(maps.Keys(q.Lacked)))
-	return fmt.Sprintf("%d were not good: %d lacked up to %d archives, %d lacked more, %d only some that were past the budget, %d had no coverage, %d were complete but slow, and %d were slow only by the driver's delay\n",
+	return fmt.Sprintf("%d bad: %d lacked up to %d archives, %d more, %d only unasked ones; %d failed; %d were slow; %d were sent late by the driver\n",
 		q.Bad, q.LackedFew, driver.FewMissing, q.LackedMany, q.Unasked, q.Failed, q.Slow, q.SentLate) + q.planners() + q.lacked() + q.machines(t)
 }
 
@@ -91,7 +91,7 @@ func (q *inquest) state(host string) string {
 }
 
 func (q *inquest) planners() string {
-	rows := "planner\tsent\tbad\tnot for want of a few\t" + stateHeads + "\n"
+	rows := "planner\tsent\tbad\tits own\t" + stateHeads + "\n"
 	for _, archive := range most(q.Planners, listed, func(archive int) float64 { return float64(q.Planners[archive].Bad) }) {
 		p, node := q.Planners[archive], q.cluster().Nodes[archive]
 		rows += fmt.Sprintf("%s\t%d\t%d\t%d\t%s\n", node.Archive, p.Sent, p.Bad, p.Own, q.state(node.Host()))
@@ -104,7 +104,7 @@ func (q *inquest) lacked() string {
 	if len(q.Lacked) == 0 {
 		return ""
 	}
-	rows := fmt.Sprintf("lacked, of %d\tsearches\tshelves\t%s  why; and the shelves' machines that missed most calls, with their stolen%%\n", len(q.Lacked), stateHeads)
+	rows := fmt.Sprintf("lacked, of %d\tsearches\tshelves\t%s  why; calls missed by shelves (stolen%%)\n", len(q.Lacked), stateHeads)
 	for _, archive := range most(q.Lacked, archives, func(archive int) float64 { return float64(sum(q.Lacked[archive])) }) {
 		node := q.cluster().Nodes[archive]
 		why := commonest(q.Lacked[archive], 3, func(string) string { return "" })
@@ -135,7 +135,7 @@ func (q *inquest) blamed() map[string]float64 {
 // machines describes those that stand out in any way, the median one, and the busiest driver.
 func (q *inquest) machines(t *trial) string {
 	blame, shown := q.blamed(), map[string]bool{}
-	rows := "\tmachine\tcores\t" + usageHeads + "stolen% in the worst 10 s\tmembers\tshelves\tbad searches\t\n"
+	rows := "\tmachine\tcores\t" + usageHeads + "worst st%\tnodes\tshelves\tbad\t\n"
 	show := func(why string, names ...string) {
 		for _, name := range names {
 			if l := q.loads[name]; !shown[name] {
@@ -146,15 +146,15 @@ func (q *inquest) machines(t *trial) string {
 		}
 	}
 	busy := func(host string) float64 { return 101 - q.used(host).Percent(gauge.Idle) }
-	show("most blamed", most(blame, listed+1, func(host string) float64 { return blame[host] })...)
+	show("blamed", most(blame, listed+1, func(host string) float64 { return blame[host] })...)
 	byBusy := most(q.loads, len(q.loads), busy)
-	show("least idle", byBusy[:min(len(byBusy), 3)]...)
-	show("most packets", most(q.loads, 3, func(host string) float64 {
+	show("busiest", byBusy[:min(len(byBusy), 3)]...)
+	show("packets", most(q.loads, 3, func(host string) float64 {
 		return q.used(host)[gauge.PacketsSent] + q.used(host)[gauge.PacketsReceived]
 	})...)
-	show("most reads", most(q.loads, 2, func(host string) float64 { return q.used(host)[gauge.Reads] })...)
+	show("reads", most(q.loads, 2, func(host string) float64 { return q.used(host)[gauge.Reads] })...)
 	show("90%", byBusy[len(byBusy)/10])
 	show("median", byBusy[len(byBusy)/2])
-	show("busiest driver", slices.MaxFunc(t.Drivers, func(a, b string) int { return cmp.Compare(busy(a), busy(b)) }))
+	show("driver", slices.MaxFunc(t.Drivers, func(a, b string) int { return cmp.Compare(busy(a), busy(b)) }))
 	return align(rows)
 }

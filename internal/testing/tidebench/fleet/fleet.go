@@ -88,6 +88,7 @@ type facts struct {
 	PeakBytes  int64     `json:",omitempty"`
 	Head       head      `json:",omitzero"`
 	Unfiltered []int     `json:",omitempty"` // archives that a driver still sees matching any word
+	Lacking    []int     `json:",omitempty"` // archives whose layers a keeper here lacks
 	Pairs      int       `json:",omitempty"` // machines whose packets have lately arrived
 	Minutes    []tally   `json:",omitempty"`
 }

@@ -77,7 +77,7 @@ func (m *machine) headsTable(all []seen) string {
 		}
 		return fmt.Sprintf("%.0f", at.Sub(began.At).Seconds())
 	}
-	rows := "head\tmachine\tshelves\ts until all pieces\tuntil folded\tCPU s so far\tMiB now\tat the peak\tGB after the load\tat the peak\t\n"
+	rows := "head\tmachine\tshelves\ts to pieces\tto fold\tCPU s\tMiB\tpeak\tGB\tpeak\t\n"
 	for _, s := range heads[:min(len(heads), most)] {
 		h := s.Head
 		rows += fmt.Sprintf("%s\t%s\t%d\t%s\t%s\t%.0f\t%.0f\t%.0f\t%.2f\t%.2f\t\n", m.cluster().Nodes[h.Archive].Archive, m.Hosts[s.Host].Name, h.Shelves,

@@ -35,7 +35,7 @@ func (m *machine) states(ctx context.Context, archives []int) string {
 	for _, archive := range archives {
 		names = append(names, nodes[archive].Archive)
 	}
-	lines := make([]string, min(len(archives), 2*listed))
+	lines := make([]string, min(len(archives), listed))
 	var asking sync.WaitGroup
 	for i := range lines {
 		asking.Go(func() {
@@ -70,7 +70,7 @@ func (m *machine) serveState(r *http.Request, _ []byte) ([]byte, error) {
 		number, _ := strconv.ParseFloat(string(value), 64) // zero if there is none
 		return number
 	}
-	state := "it has folded, so only its keepers can lack layers"
+	state := "it has folded"
 	if metric("ready") == 0 {
 		state = "it is not ready"
 	} else if metric("matches_any_word") != 0 {

@@ -113,7 +113,7 @@ func (t *times) phases(all ...phase) string {
 	return align(rows)
 }
 
-var usageHeads = strings.Join(gauge.Shares[:], "%\t") + "%\treads/s\tMB/s written\tMbit/s\tkpackets/s in\tout\t"
+const usageHeads = "prog%\tkern%\tnet%\tdisk%\tidle%\tstolen%\treads/s\tMB/s w\tMbit/s\tkpkt in\tout\t"
 
 // usage gives the columns of usageHeads, for so much time of single machines.
 func usage(r gauge.Reading, in time.Duration) (text string) {
@@ -159,7 +159,7 @@ func (t *times) byMinute(from, to time.Time, heads string, columns func(minute i
 
 func align(rows string) string {
 	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	table := tabwriter.NewWriter(&text, 0, 0, 1, ' ', tabwriter.AlignRight)
 	_, _ = fmt.Fprint(table, rows) // a Builder takes everything
 	_ = table.Flush()
 	return text.String()

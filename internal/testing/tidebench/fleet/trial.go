@@ -248,22 +248,23 @@ func (m *machine) trialTable(ctx context.Context, began, ended *mark, all []seen
 	from, to := trial.from(), trial.from().Add(log.Plan.Duration)
 	used, searches := t.between(from, to), float64(max(r.All.Sent, 1))
 	var text strings.Builder
-	text.WriteString(t.heading(fmt.Sprintf("A search with its writes took %.1f ms of CPU and %.0f reads, so the limit of these cores is %.0f a second",
-		1e3*used.Busy()/searches, used[gauge.Reads]/searches, searches/r.Duration*(used.Seconds()-used[gauge.Stolen])/used.Busy())))
+	text.WriteString(t.heading(fmt.Sprintf("%s at %.0f a second: %.2f%% good, %d late, p50 %.0f, p99 %.0f ms",
+		r.Mix, r.Rate, 100*r.All.Good, r.All.Late, r.All.Latency.P50, r.All.Latency.P99)))
 	if !whole {
 		text.WriteString("A DRIVER WAS LOST. Its searches are not counted, and from then on they were not sent\n")
 	}
 	if log.BrokenOff {
 		text.WriteString("IT WAS BROKEN OFF, by each driver as it got its next command\n")
 	}
-	fmt.Fprintf(&text, "Before the check: %s", r.Brief())
+	text.WriteString(m.causes(ctx, trial, log, all, from, to))
 	minutes := m.Standard.ByMinute(log)
-	text.WriteString(t.byMinute(from, to, "sent\tgood%\tlate\tp50 ms\tp99 ms\tasks\tCPU ms an ask\treads an ask\t", func(minute int, used gauge.Reading) string {
+	text.WriteString(t.byMinute(from, to, "good%\tlate\tp50\tp99\tms/ask\treads/ask\t", func(minute int, used gauge.Reading) string {
 		s := minutes[minute]
 		asks := max(s.Asked*float64(s.Sent)*(1-s.Failed), 1)
-		return fmt.Sprintf("%d\t%.2f\t%d\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f\t", s.Sent, 100*s.Good, s.Late, s.Latency.P50, s.Latency.P99, asks, 1e3*used[gauge.Served]/asks, used[gauge.Reads]/asks)
+		return fmt.Sprintf("%.2f\t%d\t%.0f\t%.0f\t%.2f\t%.1f\t", 100*s.Good, s.Late, s.Latency.P50, s.Latency.P99, 1e3*used[gauge.Served]/asks, used[gauge.Reads]/asks)
 	}))
-	text.WriteString(m.causes(ctx, trial, log, all, from, to))
-	text.WriteString(m.headsTable(all))
+	fmt.Fprintf(&text, "A search with its writes took %.1f ms of CPU and %.0f reads, so the limit of these cores is %.0f a second\n",
+		1e3*used.Busy()/searches, used[gauge.Reads]/searches, searches/r.Duration*(used.Seconds()-used[gauge.Stolen])/used.Busy())
+	text.WriteString(r.Brief() + m.headsTable(all))
 	return text.String()
 }

@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -27,16 +29,34 @@ func (m *machine) warm(ctx context.Context, ready func(bool)) error {
 	return nil
 }
 
-// awaitLayers has a server ready whenever its keepers have lately got next to nothing. It returns when the step ends.
+// manifestTime is more than a manifest needs to reach every keeper.
+const manifestTime = 3 * time.Second
+
+var awaitedLine = regexp.MustCompile(`(?m)^tidewater_kept_awaited_bytes\{archive="(.*)"\}`)
+
+// awaitLayers has a server ready whenever its keepers lack no large layer, but those of lost machines. It returns when the step ends.
 func (m *machine) awaitLayers(ctx context.Context, ready func(bool)) {
-	const little = 1 << 20
-	kept := func() int64 { return diskUseOf(m.processes.Load().dirs...).Kept }
-	for before := kept(); clock.Sleep(ctx, 3*m.beat()); {
-		now := kept()
-		if ready(now-before < little); now-before >= little {
+	nodes, names := m.cluster().Nodes, m.cluster().Archives()
+	for going := true; going; going = clock.Sleep(ctx, m.beat()) {
+		var lacking []int
+		for _, node := range nodes {
+			if node.Host() != m.Host {
+				continue
+			}
+			metrics, _ := readNode(ctx, node, "/metrics") // a node that is down keeps nothing
+			for _, line := range awaitedLine.FindAllSubmatch(metrics, -1) {
+				if owner := slices.Index(names, string(line[1])); owner >= 0 && !slices.Contains(m.Lost(), nodes[owner].Host()) {
+					lacking = append(lacking, owner)
+				}
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		m.update(func(own *report) { own.Lacking = lacking })
+		if ready(lacking == nil); lacking != nil {
 			m.doing("getting layers")
 		}
-		before = now
 	}
 }
 
@@ -62,6 +82,7 @@ func (m *machine) awaitFilters(ctx context.Context) error {
 			return replies > absentWords/2 && eligible[n.Archive] <= replies/4 || isLost(n) || slices.ContainsFunc(n.Shelves, isLost)
 		})
 		if m.update(func(own *report) { own.Unfiltered = left }); len(left) == 0 {
+			clock.Sleep(ctx, manifestTime) // an owner gives proofs itself, before its keepers know what they lack
 			break
 		}
 		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), nodes[left[0]].Archive))
@@ -93,16 +114,19 @@ func askAbsent(d *driver.Driver) (eligible map[string]int, replies int) {
 	return eligible, replies
 }
 
-// unfiltered says which archives some driver has not seen ruled out by a word, and why.
-func (m *machine) unfiltered(ctx context.Context, all []seen) string {
-	var archives []int
+// unfiltered says which archives some driver has not seen ruled out by a word, or some keeper lacks layers of, and why.
+func (m *machine) unfiltered(ctx context.Context, all []seen) (text string) {
+	var unfiltered, lacking []int
 	for _, s := range all {
-		archives = append(archives, s.Unfiltered...)
+		unfiltered, lacking = append(unfiltered, s.Unfiltered...), append(lacking, s.Lacking...)
 	}
-	if archives == nil {
-		return "Planners rule out every archive by words\n" + m.headsTable(all)
+	if unfiltered != nil {
+		text = "NO WORD FILTERS: " + m.states(ctx, unfiltered)
 	}
-	return "NO WORD FILTERS: " + m.states(ctx, archives) + m.headsTable(all)
+	if lacking != nil {
+		text += fmt.Sprintf("KEEPERS LACK LAYERS, %d times: %s", len(lacking), m.states(ctx, lacking))
+	}
+	return cmp.Or(text, "Planners rule out every archive by words, and keepers have all layers\n") + m.headsTable(all)
 }
 
 // pairs keeps the path between every two machines in use, with one small datagram in each round.

@@ -98,7 +98,7 @@ func (w Wanted) deal(servers []Host, byDisk bool) (*Deal, error) {
 	d.setCapacities()
 	sites := w.sitesOf(d)
 	d.Portals = sites.settlePortals()
-	processes := w.processes(d)
+	processes := w.processes(d, sites.keepers)
 	d.Hosts, d.Disks = make([]string, len(processes)), make([]int, len(processes))
 	var all Needs
 	for _, p := range processes {
@@ -137,13 +137,13 @@ func (w Wanted) deal(servers []Host, byDisk bool) (*Deal, error) {
 	if err := dealAll(heavy, rank); err != nil {
 		return nil, err
 	}
-	if sites.settleShelved(); byDisk {
+	if sites.settleRest(); byDisk {
 		rank = func(p process) float64 { return float64(p.PeakBytes()) }
 	}
 	if err := dealAll(rest, rank); err != nil {
 		return nil, err
 	}
-	w.swapSome(d)
+	w.swapSome(d, sites.keepers)
 	return d, nil
 }
 
@@ -162,9 +162,9 @@ func (w Wanted) mayJoin(d *Deal, p process, l *Load, used []*Load) bool {
 }
 
 // swapSome has every other node change places with its mirror. Otherwise the sites that are listed first would have most nodes.
-func (w Wanted) swapSome(d *Deal) {
+func (w Wanted) swapSome(d *Deal, keepers [][]int) {
 	for archive, n := 0, len(w.Sizes); w.Mirrors && archive < n; archive += 2 {
-		if d.Shelves[archive] == 0 && archive >= len(d.Portals) {
+		if d.Shelves[archive] == 0 && archive >= len(d.Portals) && keepers[archive] == nil {
 			d.Hosts[archive], d.Hosts[n+archive] = d.Hosts[n+archive], d.Hosts[archive]
 			d.Disks[archive], d.Disks[n+archive] = d.Disks[n+archive], d.Disks[archive]
 		}
@@ -183,7 +183,7 @@ func (w Wanted) shelves() []int {
 }
 
 // processes lists them in the order of their places.
-func (w Wanted) processes(d *Deal) (all []process) {
+func (w Wanted) processes(d *Deal, keepers [][]int) (all []process) {
 	var records int64
 	for _, size := range w.Sizes {
 		records += size
@@ -201,6 +201,11 @@ func (w Wanted) processes(d *Deal) (all []process) {
 	for archive, shelves := range d.Shelves {
 		for number := range shelves {
 			all = append(all, process{len(all), archive, shelf, w.Sizes[archive] > oftenAsked*mean, needsOfShelf(w.Sizes[archive], w.bytesOf(archive), w.ShelfCopies, number, shelves)})
+		}
+	}
+	for archive, fellows := range keepers {
+		if p := &all[archive]; fellows != nil {
+			p.weight, p.keepers, p.often = p.weight+keeperWeight*float64(mean), 1, true
 		}
 	}
 	for _, p := range d.Portals {
@@ -244,11 +249,15 @@ const paceSlack = 1.05
 const shunning = 5
 
 // with returns how loaded the host would be, were it to take a process. To one that is often asked, an unsteady host seems fuller.
+// To a keeper, so does one that has its share of them.
 func (l *Load) with(p process, all Needs) float64 {
 	needs := l.plus(p.Needs)
 	load := max(needs.shareOf(all)/l.capacity, needs.Work/all.Work/l.pace)
 	if p.often {
 		load += l.unsteady
+	}
+	if p.keepers > 0 && needs.keepers*keeperCores > l.Cores {
+		load += float64(needs.keepers) // more than any host has
 	}
 	return load
 }

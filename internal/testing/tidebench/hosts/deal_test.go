@@ -3,6 +3,7 @@ package hosts
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -164,6 +165,17 @@ func TestTheBusiestProcessesGetLargeAndSteadyHosts(t *testing.T) {
 			if firsts[l.Site]++; (firsts[l.Site] <= 2 || d.Shelves[archive] > 50) && l.Cores < 4 || firsts[l.Site] <= 8 && l.Cores < 4 && l.Stolen > 0.2 {
 				t.Errorf("archive %d, which is node %d of its site, is on %d cores that lose %.2f", archive, firsts[l.Site], l.Cores, l.Stolen)
 			}
+		}
+		crowded, astray := 0, 0
+		for archive, fellows := range firstKeepers(1000) {
+			if l := loads[d.Hosts[archive]]; fellows != nil && l.keepers > l.Cores/2 {
+				crowded++
+			} else if slices.ContainsFunc(fellows, func(other int) bool { return other < archive && loads[d.Hosts[other]].Site == l.Site }) {
+				astray++
+			}
+		}
+		if t.Log(crowded, astray); crowded > 0 || astray > 5 {
+			t.Errorf("%d keepers share a small host, and %d a site with one of their group", crowded, astray)
 		}
 		var large, unsteady int
 		shelves := d.Hosts[1000:]

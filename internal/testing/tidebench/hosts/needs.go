@@ -18,6 +18,7 @@ type Needs struct {
 	// Scratch is the most bytes more that any two of the processes take until their folds have ended, the larger first. A host builds
 	// one archive after another, so the folds of the earlier ones have ended by the time that its disk is nearly full.
 	Scratch [2]int64
+	keepers int
 	weight  float64
 	room    float64 // more weight, which is left unused
 	Work    float64 // the CPU that its load takes, in records that are built on a shelf
@@ -26,7 +27,9 @@ type Needs struct {
 const (
 	// Weight is the CPU that searches take, in records. For planning, gossip and witnessing, a member weighs memberWeight
 	// mean archives. A head holds no records, but passes on every ask, and weighs one in headShare of them.
-	memberWeight, headShare = 1.0, 5
+	memberWeight, headShare = 0.65, 5
+	// A keeper weighs keeperWeight more, for its proofs. They need a gigabyte of cache, so a host has one for every keeperCores.
+	keeperWeight, keeperCores = 0.95, 2
 
 	// All planning together weighs planningWeight of the corpus, which is a seventh of all weights: about 20 ms of a search's 160, with
 	// its packets. An archive of over oftenAsked times the mean size is asked so often that it needs steady hosts. Such have half the records.
@@ -51,7 +54,7 @@ func (n Needs) shareOf(all Needs) float64 {
 
 func (n Needs) plus(o Needs) Needs {
 	scratch := [2]int64{max(n.Scratch[0], o.Scratch[0]), max(min(n.Scratch[0], o.Scratch[0]), n.Scratch[1], o.Scratch[1])}
-	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.weight + o.weight, n.room + o.room, n.Work + o.Work}
+	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.keepers + o.keepers, n.weight + o.weight, n.room + o.room, n.Work + o.Work}
 }
 
 // needsOfRecords returns those of some records, of which so many are built on the host and keep their entries there until a fold.

@@ -27,10 +27,11 @@ type sites struct {
 	shelves []int
 	all     []*site
 	homes   []*site // by archive
+	keepers [][]int // as from firstKeepers
 }
 
 func (w Wanted) sitesOf(d *Deal) *sites {
-	s := &sites{Wanted: w, shelves: d.Shelves, homes: make([]*site, len(w.Sizes))}
+	s := &sites{Wanted: w, shelves: d.Shelves, homes: make([]*site, len(w.Sizes)), keepers: firstKeepers(len(w.Sizes))}
 	for _, l := range d.Loads {
 		if s.named(l.Site) == nil {
 			s.all = append(s.all, &site{name: l.Site})
@@ -90,17 +91,24 @@ func (s *sites) settlePortals() (portals []Portal) {
 	return portals
 }
 
-// settleShelved deals the other archives with shelves, the largest first, so that the sites get records in proportion to their capacity.
-func (s *sites) settleShelved() {
-	var shelved []int
+// settleRest deals the other archives with shelves, and the keepers, the largest first, so that the sites get records in proportion to their
+// capacity. A keeper gets a site that has none of its group.
+func (s *sites) settleRest() {
+	var rest []int
 	for archive, shelves := range s.shelves {
-		if shelves > 0 {
-			shelved = append(shelved, archive)
+		if shelves > 0 || s.keepers[archive] != nil {
+			rest = append(rest, archive)
 		}
 	}
-	slices.SortStableFunc(shelved, func(a, b int) int { return cmp.Compare(s.Sizes[b], s.Sizes[a]) })
-	for _, archive := range shelved {
-		s.settle(archive, s.least(archive, func(at *site) float64 { return (at.records + float64(s.Sizes[archive])) / at.capacity }))
+	slices.SortStableFunc(rest, func(a, b int) int { return cmp.Compare(s.Sizes[b], s.Sizes[a]) })
+	for _, archive := range rest {
+		s.settle(archive, s.least(archive, func(at *site) float64 {
+			load := (at.records + float64(s.Sizes[archive])) / at.capacity
+			if slices.ContainsFunc(s.keepers[archive], func(fellow int) bool { return s.homes[fellow] == at }) {
+				load += math.MaxInt64
+			}
+			return load
+		}))
 	}
 }
 
