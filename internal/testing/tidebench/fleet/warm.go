@@ -136,7 +136,7 @@ type pairs struct {
 	last map[string]time.Time // by sender
 }
 
-func warmPairs(ctx context.Context, c *caller, all []hosts.Host, self int) (*pairs, error) {
+func warmPairs(ctx context.Context, c *caller, all []hosts.Host, self int, isSpare func(host int) bool) (*pairs, error) {
 	conn, err := net.ListenPacket("udp", c.address(all[self].Name))
 	if err != nil {
 		return nil, err
@@ -145,7 +145,7 @@ func warmPairs(ctx context.Context, c *caller, all []hosts.Host, self int) (*pai
 	go p.listen()
 	go func() {
 		for i := self + 1; clock.Sleep(ctx, min(pairRound/time.Duration(len(all)), time.Second/10)); i++ {
-			if to, err := net.ResolveUDPAddr("udp", c.address(all[i%len(all)].Name)); err == nil {
+			if to, err := net.ResolveUDPAddr("udp", c.address(all[i%len(all)].Name)); err == nil && !isSpare(i%len(all)) {
 				_, _ = conn.WriteTo([]byte{0}, to) // a packet that fails shows in the other's count
 			}
 		}

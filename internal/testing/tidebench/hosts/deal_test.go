@@ -195,6 +195,27 @@ func TestTheBusiestProcessesGetLargeAndSteadyHosts(t *testing.T) {
 	}
 }
 
+func TestASmallSiteGetsFewerRecords(t *testing.T) {
+	var servers []Host
+	for i := range 540 {
+		cores := 2
+		if i < 18 { // all of them in the small site
+			cores = 8
+		}
+		servers = append(servers, Host{Name: fmt.Sprint("h", i), Site: fmt.Sprint((i + 60) / 200), Cores: cores, Speed: float64(cores)})
+	}
+	wanted := Wanted{ShelfRecords: 30e6, ShelfCopies: 1, BusyPlanners: true}
+	d, err := Alliance{corpus.Spec{Name: corpus.Field, Seed: 8101, Archives: 1000, Records: 6e10}, wanted, 2000}.Deal(servers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range d.Loads {
+		if l.Cores == 2 && l.Records > 130e6 {
+			t.Fatalf("%v, where the mean is 105 million", l)
+		}
+	}
+}
+
 func TestFewerSparesAreLeftOutIfTheOthersLackRoom(t *testing.T) {
 	var servers []Host
 	for i := range 12 {

@@ -54,8 +54,14 @@ func (s *sites) suits(p process, name string) bool {
 	if home := s.homes[p.archive]; home != nil {
 		return len(s.all) == 1 || (home.name == name) != (p.kind == mirror)
 	}
-	at := s.named(name)
-	return at.hosts > s.shelves[p.archive] || s.least(p.archive, func(*site) float64 { return 0 }) == nil
+	if s.shelves[p.archive] == 0 {
+		return true
+	}
+	// A head goes wherever its host is best, unless that site then has far more than another would.
+	const mostAhead = 1.5
+	with := func(at *site) float64 { return (at.records + float64(s.Sizes[p.archive])) / at.capacity }
+	at, emptiest := s.named(name), s.least(p.archive, with)
+	return emptiest == nil || at.hosts > s.shelves[p.archive] && with(at) <= mostAhead*with(emptiest)
 }
 
 // settle does nothing if the archive has a home, or the site is nil.

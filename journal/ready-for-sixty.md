@@ -1,0 +1,86 @@
+# Making one run of sixty billion count
+
+**Status: current.** It replaces the dealing of [loading-in-time](loading-in-time.md) where they differ. Only the largest archive has been run on real machines, and before most of these changes.
+
+## The problem
+
+[Ten billion](full-size.md#ten-billion-with-mirrors-it-does-not-pass) failed partly through the benchmark: busy planners had two shared cores, machines that lost half their time got heads, a restart lost the counts, and the report named no cause.
+The largest archive by itself then showed a fold of five minutes on one core, and a `warm` that passed 6 GB too early.
+
+## Dealing
+
+| Rule | Why |
+| --- | --- |
+| The first 72 archives go to the sites in turn | A node's share of the searches follows from its place in its site, which was known only after the deal. The traffic is drawn as before |
+| Planning weighs 0.3 of the corpus, shared as the searches are | About 20 ms of a search's 160. That is an estimate from one profile |
+| A planner or head that fills a core is dealt first, with half as much again left free | Its packets pass one network. The largest head was 77% busy on 8 cores at 2,000 a second, and it weighs 7.3 |
+| Such a head chooses its machine, and its shelves follow to that site | With the site chosen first, it shared a machine with a busy planner while other large ones were free |
+| `--spares` leaves out the worst, by speed and twice more by stolen time | Replacing a machine has all others wait for a minute or more |
+| Archives of over four times the mean, planners and keepers shun machines that lose more than the median | A shelf of the largest archive is called for a third of all searches |
+| The three first keepers of a group get three sites, and a machine of two cores one keeper | They then stay the keepers, so the deal knows them. Among 260 real nodes all 96 that it foresaw kept layers |
+| A slow machine gets less of the load, by its speed and not by the root of that | Unsteady machines now get the small archives, whose pieces have few hosts to go to |
+
+These are four deals of 561 servers, with made-up speeds that differ by twice and 13% stolen on average. No run has shown what they gain.
+
+| | |
+| --- | --- |
+| The two busiest planners of each site, and heads of over 50 shelves, on 4 or 8 cores | All |
+| Shelves of the 13 largest archives on the seventh of the machines that lose over 20% | 0 or 1 of 537 |
+| The last to load, for its speed, before any piece is passed on | 1.40 times the mean; 1.63 by the root |
+| The most segments on a machine, for its cores | 1.30 times the mean; 1.29 by the root |
+
+**What failed:** a flag for unsteady machines put a busy planner on 2 steady cores in place of 8 that lost 16%, so the penalty is now gradual. Heads that chose freely all chose the first site, whose machines then had 1.4 times the records of the others.
+
+**Not known:** whether 15 s of full load foretell a machine's stolen time in a trial. In the run of the largest archive, machines lost 3% while they built, and 11% in the trials. `WORST` may therefore miss machines that lose time mostly as they wake.
+
+## The fold of the largest archive
+
+Its head took 22 s for each of 12 tiers of 520 MB, where we had foreseen 4. [We had measured](making-tiers.md) only a bottom tier. A page's digest takes in that of the page below, which is not stored, so each tier hashed all lower ones again, from their files.
+
+| Twelve tiers of 600,000 words, three runs on one busy core | MB/s |
+| --- | --: |
+| Each opened by itself | 19 to 26 |
+| With the digests of the tier below kept, at 12 bytes a page | 105 to 124 |
+
+The real head had 24. It now also opens slices on all its spare cores, and has four tiers in flight for two. Neither was measured. Its network should then be the limit, at 5 s a tier.
+
+**Layers still spread only once the whole fold has ended.** A tier that no manifest lists cannot be fetched, and a stack without its top covers nothing. The largest archives are built in the first five minutes of sixteen, which hides their two to four.
+
+## `warm`
+
+It passed once any planner had ruled an archive out for one word. That tests one slice of 32, and an owner gives proofs itself when its keepers cannot. It now tries 16 words at a time, and reads from every keeper what it still fetches.
+
+**The missing files of entries** were tried with real processes: 9 million records on four shelves, with two copies and a mirror, while all such files were removed six times during the fold.
+Without 866445c3 the shelves logged that error 7 times, and with it never. Both folds ended, in 44 and 36 s, with filters and right answers. So the error does not explain the six archives without filters at ten billion. Their load had not ended, which may.
+
+## Recovery
+
+| Not taken | Why |
+| --- | --- |
+| A file of limits that drivers watch | It could not change the steps, so a second mechanism would be needed |
+| `load/2` after trials | The oracle would have to forget the writes that an emptied node had acknowledged, and a run has no time to repeat its trials |
+
+So a command replaces the one before, which first saves its counts and any trial's log. In rehearsals a trial was broken off, summed up and checked. A machine with five nodes and a shelf was emptied during `warm`, and after `load/2` all 284 searches were good.
+With two of six lost at once, an emptied node did not recover within a minute, and **every search failed,** since an archive with no manifest can match anything.
+
+## What the check and the drivers need
+
+| | Measured | At sixty billion |
+| --- | --- | --- |
+| A scan for 1,800 searches, of random parts of that corpus | 2.3 µs a record, and 2.0 without a look-up for each match | 2 minutes of 1,100 such cores |
+| The same on real machines, with the older code, for an archive in the busiest bay | 4.9 µs of every core's time | 4.5 minutes, and half a minute for the ledgers |
+| Summing up 1.2 million searches, of which 40% are bad | 3.8 s and 0.87 GB. Each of six logs has 7.4 MB | |
+
+The 85 GB of other files after that load were the entries, which go a little after the fold. `lay-out` counts them in the peak.
+
+## Both copies on lost machines
+
+Placement already keeps copies on different machines, and in different sites if an archive's shelves have several. Within a site it spreads a shelf's second copies over as many others as it can, so that its loss falls on many.
+With 37 shelves of 8 segments, 148 of the 666 pairs then share one. Fixed pairs would make that 18, and such an outage eight times rarer. But it would lose eight segments for one, and one lost shelf would double the work of its partner.
+Seven lost machines of 342 are 21 pairs, and about 2.5% of all pairs shared some segment, so that was about an even chance. We left it. A third copy is the cure, or shelves in two sites against a site's failure.
+
+## What stands in the way
+
+- **An archive with a mirror and no shelves still loads as NDJSON.** A staged segment passes through memory three times, and a full one has 650 MB, so it needs a staging in parts. Only this benchmark offers segments, so no user would gain yet.
+- `tidewater import` already tried both machines of an archive, and sent less when one was away. Only the benchmark's loader gave up. It now tries both, and waits until a host is lost.
+- The machines with 4 and 8 cores are mostly idle in the load.
