@@ -15,7 +15,7 @@ The largest archive by itself then showed a fold of five minutes on one core, an
 | Planning weighs 0.3 of the corpus, shared as the searches are | About 20 ms of a search's 160. That is an estimate from one profile |
 | A planner or head that fills a core is dealt first, with half as much again left free | Its packets pass one network. The largest head was 77% busy on 8 cores at 2,000 a second, and it weighs 7.3 |
 | Such a head chooses its machine, and its shelves follow to that site | With the site chosen first, it shared a machine with a busy planner while other large ones were free |
-| `--spares` leaves out the worst, by speed and twice more by stolen time | Replacing a machine has all others wait for a minute or more |
+| `--spares` leaves out the worst, by speed and twice by stolen time | Replacing a machine has all others wait for a minute or more |
 | Archives of over four times the mean, planners and keepers shun machines that lose more than the median | A shelf of the largest archive is called for a third of all searches |
 | The three first keepers of a group get three sites, and a machine of two cores one keeper | They then stay the keepers, so the deal knows them. Among 260 real nodes all 96 that it foresaw kept layers |
 | A slow machine gets less of the load, by its speed and not by the root of that | Unsteady machines now get the small archives, whose pieces have few hosts to go to |
@@ -31,11 +31,12 @@ These are four deals of 561 servers, with made-up speeds that differ by twice an
 
 **What failed:** a flag for unsteady machines put a busy planner on 2 steady cores in place of 8 that lost 16%, so the penalty is now gradual. Heads that chose freely all chose the first site, whose machines then had 1.4 times the records of the others.
 
-**Not known:** whether 15 s of full load foretell a machine's stolen time in a trial. In the run of the largest archive, machines lost 3% while they built, and 11% in the trials. `WORST` may therefore miss machines that lose time mostly as they wake.
+**Wrong guess: a busy machine shows its stolen time.** In the run of the largest archive, machines lost 3% while they built, and 11% in the trials. One lost 4% and 31%. But three of the five that lost most in the two seconds of `up` were among the worst of the trials.
+So time is lost as a core wakes, and the measurement has each wake 2,000 times a second. Our own machine loses none, so that is untried.
 
 ## The fold of the largest archive
 
-Its head took 22 s for each of 12 tiers of 520 MB, where we had foreseen 4. [We had measured](making-tiers.md) only a bottom tier. A page's digest takes in that of the page below, which is not stored, so each tier hashed all lower ones again, from their files.
+Its head took 22 s for each of 11 tiers of 520 MB, where we had foreseen 4. [We had measured](making-tiers.md) only a bottom tier. A page's digest takes in that of the page below, which is not stored, so each tier hashed all lower ones again, from their files.
 
 | Twelve tiers of 600,000 words, three runs on one busy core | MB/s |
 | --- | --: |
@@ -61,7 +62,7 @@ Without 866445c3 the shelves logged that error 7 times, and with it never. Both 
 | `load/2` after trials | The oracle would have to forget the writes that an emptied node had acknowledged, and a run has no time to repeat its trials |
 
 So a command replaces the one before, which first saves its counts and any trial's log. In rehearsals a trial was broken off, summed up and checked. A machine with five nodes and a shelf was emptied during `warm`, and after `load/2` all 284 searches were good.
-With two of six lost at once, an emptied node did not recover within a minute, and **every search failed,** since an archive with no manifest can match anything.
+With two of six lost at once, an emptied node did not recover within 45 s, and **every search failed,** since an archive with no manifest can match anything.
 
 ## What the check and the drivers need
 
@@ -77,7 +78,7 @@ The 85 GB of other files after that load were the entries, which go a little aft
 
 Placement already keeps copies on different machines, and in different sites if an archive's shelves have several. Within a site it spreads a shelf's second copies over as many others as it can, so that its loss falls on many.
 With 37 shelves of 8 segments, 148 of the 666 pairs then share one. Fixed pairs would make that 18, and such an outage eight times rarer. But it would lose eight segments for one, and one lost shelf would double the work of its partner.
-Seven lost machines of 342 are 21 pairs, and about 2.5% of all pairs shared some segment, so that was about an even chance. We left it. A third copy is the cure, or shelves in two sites against a site's failure.
+Seven lost machines of 342 are 21 pairs, and up to 3% of all pairs shared some segment, so that was about an even chance. We left it. A third copy is the cure, or shelves in two sites against a site's failure.
 
 ## What stands in the way
 

@@ -31,7 +31,7 @@ func newHostsCommand() *cobra.Command {
 
 Run it on all of them at about the same time, with the same steps and flags but for --host. The steps are:
 
-  measure                  keep each machine busy, and name those that lose most time to their hosts
+  measure                  time each machine, and name those that lose most time to their hosts
   deal                     measure each machine, and lay the alliance out by their speed and disks
   up                       start the processes
   load                     load the corpus, and wait for the folds of archives with shelves

@@ -74,7 +74,7 @@ type machine struct {
 // facts are the parts of a report that some step needs.
 type facts struct {
 	Speed      float64   `json:",omitempty"` // records that it builds in a second
-	Stolen     float64   `json:",omitempty"` // the share of its time meanwhile; both are means of its measurements
+	Stolen     float64   `json:",omitempty"` // a share of its time; both are means of its measurements
 	Measured   int       `json:",omitempty"`
 	Disks      []int64   `json:",omitempty"` // bytes that were free on each, before the deal
 	Free       int64     `json:",omitempty"` // the fewest that were on any, in the load

@@ -9,11 +9,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/local/corpus"
@@ -22,7 +24,7 @@ import (
 	"tidewater/internal/testing/tidebench/sorted"
 )
 
-// measure keeps all cores of every machine busy for a while. The chair then decides.
+// measure has every machine build for a third of the time, and work in short spells for the rest. The chair then decides.
 func (m *machine) measure(ctx context.Context, step string, decide func(began, ended *mark, all []seen) error) error {
 	began, err := m.begin(ctx, step, nil)
 	if err != nil {
@@ -34,9 +36,8 @@ func (m *machine) measure(ctx context.Context, step string, decide func(began, e
 		if err != nil {
 			return err
 		}
-		before := gauge.Read()
-		speed, err := measureSpeed(m.Alliance.Corpus.Name, m.Measure)
-		stolen := gauge.Read().Plus(-1, before).Percent(gauge.Stolen) / 100
+		stolen := measureStolen(m.Measure * 2 / 3)
+		speed, err := measureSpeed(m.Alliance.Corpus.Name, m.Measure/3)
 		m.update(func(own *report) {
 			own.Measured, own.Disks = own.Measured+1, disks
 			own.Speed += (speed - own.Speed) / float64(own.Measured)
@@ -45,6 +46,27 @@ func (m *machine) measure(ctx context.Context, step string, decide func(began, e
 		return err
 	})
 	return err
+}
+
+// measureStolen returns the share of its time that this machine loses while each core wakes thousands of times a second, as it
+// does for searches. A core that never sleeps loses far less, and machines that spoil a trial then look sound.
+func measureStolen(duration time.Duration) float64 {
+	const spell = 200 * time.Microsecond
+	var cores sync.WaitGroup
+	before, began := gauge.Read(), time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		cores.Go(func() {
+			for time.Since(began) < duration {
+				for woke := time.Now(); time.Since(woke) < spell; {
+					continue
+				}
+				pause := unix.NsecToTimeval(spell.Nanoseconds())
+				_, _ = unix.Select(0, nil, nil, nil, &pause) // time.Sleep takes a millisecond at least; a signal only shortens this
+			}
+		})
+	}
+	cores.Wait()
+	return gauge.Read().Plus(-1, before).Percent(gauge.Stolen) / 100
 }
 
 // measured returns the machines that have ended a measurement, with what it found.

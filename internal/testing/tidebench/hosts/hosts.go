@@ -18,7 +18,7 @@ type Host struct {
 	Driver bool
 	// Speed is how much work it does, in any unit that all share. Parse takes the cores for it.
 	Speed float64
-	// Stolen is the share of its time that its own host took, while it was busy.
+	// Stolen is the share of its time that its own host took, while it woke as often as for searches.
 	Stolen float64
 	// Disks has the bytes that are free on each, or is nil for no limit. A process keeps all its files on one.
 	Disks []int64
@@ -45,7 +45,7 @@ func Parse(text string) (all []Host, _ error) {
 	return all, nil
 }
 
-// Worst returns the hosts in the order of what they do for searches, the least first. Lost time counts thrice, once in the speed,
+// Worst returns the hosts in the order of what they do for searches, the least first. Lost time counts twice,
 // since a search waits for every stall. A large host is worth more, as the busiest processes need it.
 func Worst(all []Host) []Host {
 	worth := func(h Host) float64 { return h.Speed / math.Sqrt(float64(h.Cores)) * (1 - h.Stolen) * (1 - h.Stolen) }
