@@ -20,6 +20,8 @@ const (
 	// eagerBodies is the most bodies that a wave may bring with its hits, or flooredBodies if it has a floor, which few hits
 	// reach. Otherwise only the call with its best segment brings any, and the rest of the page's are fetched at the end.
 	eagerBodies, flooredBodies = 128, 1024
+	// Where matches are rare, each of the other calls brings up to rareBodies, so that there is seldom a round for the rest.
+	rareBodies = 2
 )
 
 // search adds the shelved matches to a page of the head's own. It is the question of its scatter.
@@ -31,6 +33,7 @@ type search struct {
 	// wave is which bodies the present wave brings.
 	wave     index.Fetch
 	eager    bool // from all its calls
+	rare     bool // earlier waves have found nothing
 	counters []bucket.Counter
 	// left is the segments that may match and have not been asked, the best first.
 	left []prospect
@@ -63,7 +66,7 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p query.Page, f index.Fetch, patience Patience, parts []index.Part, own func(query.Page) error) error {
 	s := searches.Get().(*search)
 	defer s.release()
-	s.result, s.page, s.floor, s.left = r, p, math.MinInt64, s.left[:0]
+	s.result, s.page, s.floor, s.left, s.rare = r, p, math.MinInt64, s.left[:0], false
 	if p.Floor != nil {
 		s.floor = *p.Floor
 	}
@@ -167,25 +170,34 @@ type byRank struct{ *search }
 func (s byRank) outranks(segment int) bool { return s.bests[segment] < s.floor }
 
 func (s *search) askInWaves(f index.Fetch) error {
-	s.begin(s, cheap)
+	s.begin(byRank{s}, cheap)
 	s.bests = slices.Grow(s.bests[:0], len(s.table.Segments))[:len(s.table.Segments)]
 	for _, p := range s.left {
 		s.bests[p.segment] = p.best
 	}
 	for shelves := firstWave; len(s.left) > 0; shelves *= waveGrowth {
-		// If two waves have found nothing, matches are too rare for a floor to come soon. If they have filled the page, those
-		// that are left are of the same times, and a higher floor would spare few.
-		if shelves > lastWave || shelves == lastWave && (len(s.result.Hits) == 0 || s.result.More) {
+		// If the best segments have been searched and had nothing, matches are too rare for a floor to come soon. If two waves have
+		// filled the page, those that are left are of the same times, and a higher floor would spare few.
+		s.rare = len(s.result.Hits) == 0 && (shelves > waveGrowth || shelves > firstWave && len(s.calls) == 0)
+		if s.rare || shelves > lastWave || shelves == lastWave && s.result.More {
 			shelves = len(s.peers)
 		}
-		if err := s.ask(byRank{s}, cheap, s.nextWave(shelves, f)); err != nil {
+		w, ok := s.sendWave(s.nextWave(shelves, f))
+		if !ok {
+			return ErrUnavailable
+		}
+		if len(s.left) == 0 {
+			w.calls = 0
+		}
+		if err := s.awaitWave(w); err != nil {
 			return err
 		}
 		for len(s.left) > 0 && s.left[len(s.left)-1].best < s.floor {
 			s.left = s.left[:len(s.left)-1]
 		}
 	}
-	return nil
+	s.leaveStragglers(s.host.Now())
+	return s.await()
 }
 
 // nextWave takes from left all the segments of those shelves, up to a number, that have the best ones.
@@ -257,6 +269,8 @@ func (s *search) request(segments []int) Request {
 	}
 	if s.eager || slices.Contains(segments, s.chosen[0]) {
 		req.Fetch = s.wave
+	} else if s.rare {
+		req.Fetch = index.Fetch{Hits: min(s.wave.Hits, rareBodies), Bytes: s.wave.Bytes / len(s.peers)}
 	}
 	return req
 }

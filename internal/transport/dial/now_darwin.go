@@ -3,6 +3,7 @@ package dial
 import (
 	"errors"
 	"io"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,3 +32,6 @@ func WriteNow(fd uintptr, p []byte) (int, error) {
 	}
 	return max(n, 0), err
 }
+
+// ResendAfter does nothing, since macOS has no such option.
+func ResendAfter(uintptr, time.Duration) {}

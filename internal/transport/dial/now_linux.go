@@ -2,6 +2,7 @@ package dial
 
 import (
 	"io"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -49,4 +50,9 @@ func WriteNow(fd uintptr, p []byte) (int, error) {
 		return 0, nil
 	}
 	return 0, errno
+}
+
+// ResendAfter sets the least that the kernel waits before it sends a segment again, which is otherwise 200 ms. Before Linux 6.15 it does nothing.
+func ResendAfter(fd uintptr, least time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(least.Microseconds()))
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/transport/dial"
@@ -26,8 +27,14 @@ type socket struct {
 // longTransfer is how many bytes of one call show that the process has long work, which the monitor must watch.
 const longTransfer = 16 << 10
 
+// resendAfter is what a lost packet costs a call. It outlasts the 40 ms for which an acknowledgement may wait for the next call.
+const resendAfter = 50 * time.Millisecond
+
 func newSocket(tcp net.Conn) (*socket, error) {
 	raw, err := tcp.(syscall.Conn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { dial.ResendAfter(fd, resendAfter) })
+	}
 	return &socket{Conn: tcp, raw: raw}, err
 }
 

@@ -1,6 +1,7 @@
 package shelver
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
+	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 )
@@ -107,6 +109,55 @@ func TestAHeadIsBehindOnlyWhileMostOfItsShelvesAre(t *testing.T) {
 		}
 		if time.Sleep(time.Second); r.head.Shelves().Backlog() != 0 {
 			r.Error("the backlog outlasts the calls")
+		}
+	})
+}
+
+// timeFor returns how long a page with its bodies takes the head, which must find what the twin does.
+func (r *rig) timeFor(text string) (took time.Duration, calls uint64) {
+	q, err := query.ParseText(text)
+	r.must(err)
+	var found [2]store.Result
+	before, began := r.head.Shelves().Stats.Calls.Load(), time.Now()
+	for i, s := range []*store.Store{r.head, r.twin} {
+		snap := s.Snapshot()
+		defer snap.Release()
+		r.must(snap.For(property.Own).SearchWithin(&found[i], q, query.Page{Limit: 10}, store.Fetch{Hits: 10, Bytes: 1 << 20}, shelf.Patience{Within: 500 * time.Millisecond}))
+	}
+	if !slices.EqualFunc(found[0].Hits, found[1].Hits, func(a, b index.Hit) bool { return a.ID == b.ID && bytes.Equal(a.Body, b.Body) }) {
+		r.Fatalf("%s: got %v, want %v", text, found[0].Hits, found[1].Hits)
+	}
+	return time.Since(began), r.head.Shelves().Stats.Calls.Load() - before
+}
+
+func TestRareMatchesTakeTwoRoundsAndStallsOfTwoWavesOverlap(t *testing.T) {
+	const lag, stall = 5 * time.Millisecond, 200 * time.Millisecond
+	withOneCopy(t, 20, 8000, func(r *rig) {
+		for i := range r.shelves {
+			r.change(i, func(m *machine) { m.lag = lag })
+		}
+		var rare string
+		inTwo := 0
+		for i := range 40 {
+			text := fmt.Sprintf(`"w%d w%d" AND k%d`, i%5, 5+i, i%9) // a few of the records have all three
+			if took, calls := r.timeFor(text); took == 2*lag && calls > 16 {
+				inTwo, rare = inTwo+1, text
+			}
+		}
+		if inTwo < 20 {
+			r.Fatalf("only %d of 40 took two rounds", inTwo)
+		}
+		for first := range r.shelves {
+			stalled := []int{first, (first + 1) % len(r.shelves), (first + 7) % len(r.shelves)}
+			for _, i := range stalled {
+				r.change(i, func(m *machine) { m.lag = stall })
+			}
+			if took, _ := r.timeFor(rare); took > stall+110*time.Millisecond {
+				r.Errorf("with shelves %v stalled it took %v", stalled, took)
+			}
+			for _, i := range stalled {
+				r.change(i, func(m *machine) { m.lag = lag })
+			}
 		}
 	})
 }

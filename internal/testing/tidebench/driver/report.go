@@ -61,6 +61,8 @@ type Report struct {
 	Wrong         []Wrong             `json:"wrong"`
 	Spoiled       Spoiled             `json:"spoiled"`
 	SpoiledByHost Spoiled             `json:"spoiled_by_host"`
+	// LateByDriver counts the late searches that would not have been, had the driver sent them when they were due.
+	LateByDriver int `json:"late_by_driver"`
 	// SentASearch is what members sent each other for each search, and Upkeep all else that one sent in a second.
 	SentASearch Sent `json:"sent_a_search,omitempty"`
 	Upkeep      Sent `json:"upkeep_a_member,omitempty"`
@@ -234,6 +236,11 @@ func Summarise(c *corpus.Corpus, log *Log, judged []Judged, standard Standard) *
 	for _, outcomes := range bySecond {
 		s := standard.sum(outcomes, nil)
 		r.Timeline = append(r.Timeline, Second{int(math.Round(s.Good * float64(s.Sent))), s.Latency})
+	}
+	for _, o := range all {
+		if standard.IsLate(o.Latency) && !standard.IsLate(o.Latency-o.Delay) {
+			r.LateByDriver++
+		}
 	}
 	r.SendDelay = spread(delays)
 	ofSearches, rest := log.Sent.Split()

@@ -97,7 +97,7 @@ func (r *Report) totals() string {
 			r.Processes, r.NodeCores, r.NodeCores*r.Duration*1e6/float64(max(1, r.All.Sent)), r.MeanAnonMiB, r.MaxAnonMiB)
 	}
 	if r.SendDelay.Max > 0 {
-		fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v\n", r.DriverCores, r.SendDelay)
+		fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v, which made %d of the %d late replies so\n", r.DriverCores, r.SendDelay, r.LateByDriver, r.All.Late)
 	}
 	return text.String()
 }
