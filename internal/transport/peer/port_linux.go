@@ -164,20 +164,29 @@ func (p *port) receive(began time.Time, handle func(datagram []byte, from netip.
 		h.Name, h.Namelen = (*byte)(unsafe.Pointer(&b.sources[i])), unix.SizeofSockaddrInet6
 		h.SetControllen(int(unsafe.Sizeof(b.timestamps[i])))
 	}
-	for { // a full batch ends the call, so that a flood cannot keep the port open
+	var t train
+	for { // a full batch or a nap ends the call, so that a flood cannot keep the port open
+		full := false
 		err := p.raw.Read(func(fd uintptr) bool {
 			n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&b.headers)), readBatch, 0, 0, 0)
 			if errno != 0 {
+				t = train{}
 				return errno != unix.EAGAIN
 			}
 			now := time.Now()
 			for i := range n {
-				handle(b.data[i][:b.headers[i].length], sourceOf(&b.sources[i]), now.Sub(began)-time.Duration(now.UnixNano()-b.timestamps[i].Nano()))
+				arrived := now.Sub(began) - time.Duration(now.UnixNano()-b.timestamps[i].Nano())
+				t.add(arrived)
+				handle(b.data[i][:b.headers[i].length], sourceOf(&b.sources[i]), arrived)
 			}
-			return n == readBatch
+			full = n == readBatch
+			return full || t.goesOn()
 		})
 		if err != nil {
 			return
+		}
+		if !full && t.goesOn() {
+			t.nap()
 		}
 	}
 }
