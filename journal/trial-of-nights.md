@@ -56,4 +56,4 @@ A physical machine, a clone of memory, the packaged service's runtime folder, ma
 
 Allowing a member that is behind 2 s of longer waits before a retry (8aa48597) upset the gauge of thin uplinks. In `simlink.TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` a line of 30 Mbit/s was taken for 50, and dropped 4.6% of its packets, against 0.4%.
 Leaving out peers that pace themselves cured that case, in two forms. But one then dropped 12.6% in `TestWhatSocketsOnceTookDoesNotHoldTheRateUp`, and the other missed a limit of 0.5% by a little.
-So the gauge depends on the timing of retries, in a way that nobody has traced. The change is `experiments/spare-retries.patch` until someone does.
+We took it that the gauge depends on the timing of retries. It was [chance](stalls-and-losses.md#the-test-of-uplinks-is-a-lottery), and another design took the place of this one.

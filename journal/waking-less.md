@@ -80,7 +80,7 @@ So the head uses 1.2 cores and 52,000 segments a second, and about 8,000 datagra
 - **A shelf has a price of its own,** by the search's bid. Before, its queue grew to half of the deadline, and then every call was slow. Its replies tell its lag, and a head counts the median of its shelves as its own disk's, which reaches the alliance's price. One slow shelf raises only its own. Both are tested, but their gain was not measured.
 - **A wave does without a slow or failed shelf whose segments are outranked.** Later waves cannot outrank it, since every better segment was asked no later, so only the rest of its own wave is waited for. A shelf that was down gets a quarter of the time.
 - The only copy got pings, and a timer every few ms for a hedge that could not be made. A wave woke its ask for each reply. Both have ended.
-- **Retries went to the machine that could least bear them.** In a real overload a search sent 1.8 messages for retries, for 0.2 before it. Each planner's budget is a tenth of all its requests, and one slow member can get it all. Allowing a member that has been slow as long again, for 2 s, was [turned back](trial-of-nights.md): it upset the gauge of thin uplinks, whose tests in `simlink` we had not run. It is `experiments/spare-retries.patch`, and the waste remains.
+- **Retries went to the machine that could least bear them.** In a real overload a search sent 1.8 messages for retries, for 0.2 before it. Each planner's budget is a tenth of all its requests, and one slow member can get it all. Allowing a member that has been slow as long again, for 2 s, was [turned back](trial-of-nights.md): it upset the gauge of thin uplinks, whose tests in `simlink` we had not run. [Gaps in the numbers of datagrams](stalls-and-losses.md) now tell a stall from a loss.
 
 ## On the real machines
 

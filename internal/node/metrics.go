@@ -221,6 +221,7 @@ func (s exposition) links(links link.Stats) {
 	s.counter("link_retried_total", links.Retried)
 	s.counter("link_late_total", links.Late)
 	s.gauge("link_uplink_bytes_per_second", float64(links.Uplink))
+	s.flag("link_lossless", links.Lossless)
 	s.gauge("links_relayed", float64(links.Relayed))
 	s.gauge("relay_circuits", float64(links.Carried))
 	s.counter("relay_refused_total", links.RelayRefused)

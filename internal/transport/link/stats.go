@@ -39,6 +39,8 @@ type Stats struct {
 	Late uint64
 	// Uplink is the bytes a second at which the pacer sends, or zero for no limit.
 	Uplink int64
+	// Lossless says that the network is found to lose next to nothing.
+	Lossless bool
 
 	// Reach says whether this machine can be dialled. If not, Homes are the relays that take datagrams for it.
 	Reach Reach
@@ -66,6 +68,7 @@ func (m *Core) Stats() Stats {
 		Dials: m.dials.Load(), Breaks: m.breaks.Load(), Jams: m.jams.Load(), Shed: m.shed.Load(),
 		Refused: m.refused.Load(), Violations: m.violations.Load(),
 		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(), Retried: m.retried.Load(), Late: m.late.Load(), Uplink: m.pacer.rate.Load(),
+		Lossless: m.credit.lossless(),
 		Reach: m.reach.verdict(), Homes: m.standing.Load().homes, Carried: int(m.hops.Load() / 2), RelayRefused: m.relayRefused.Load(),
 	}
 	for kind := range s.Received {
