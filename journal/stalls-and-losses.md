@@ -1,6 +1,6 @@
 # Stalls, losses and the packets of a search
 
-**Status: current.** Nothing here has run on the machines that showed the problem.
+**Status: current.** No cure here has run on real machines. The stalls of `noisy` were as long as 40 to 65 ms on its worst machines, and real ones have since proved shorter.
 
 [At ten billion](full-size.md#ten-billion-with-mirrors-it-does-not-pass) a search sent 17 retries, 24 trials and 7 packets of parity for 65 requests, on links that lose next to nothing. The machines lost 15% of their time in stalls, and each packet cost about 35 µs at each end's tunnel.
 
@@ -69,19 +69,36 @@ That is the real port, with a sender on another core over loopback. A packet of 
 `experiments/ledger/head.sh`, with 110 shelves and 500 searches a second: an ask makes 19 calls, and a call takes **2.5 segments, of which 0.3 are bare acknowledgements.** The floor is 2, so datagrams would save a fifth at most, and were not built.
 The calls are those of wide searches, whose words are in every segment. Only [a floor](waking-less.md#what-failed) spares them. So we went for their time.
 
-- If the first shelf has searched its best segments and found nothing, all the rest are asked at once, and each brings up to two bodies. A rare match takes two rounds, for four.
-- A wave that has had a tenth of the time, and its shelves' usual time, no longer holds up the next for its stragglers. Their stalls then overlap.
+On 38 real machines, such a head with 3.3 billion records took 200 to 260 ms in the median for a wide search, and 40 for `subject`. It asked 1, 4, 16 and then all shelves, and then fetched bodies, and each round lasts as long as its slowest shelf.
+
+- Words with no area, which the head's own records lack, first go to **the front:** the newest segments of all regions. The rest follow, with any floor. Where all segments overlap in time, as for `known`, that is one round, and so it is with under 250 ms left.
+- While little has been found, each shelf brings up to three bodies.
+- A wave is over once three calls in four are answered, and the others have had half as long again. Its stragglers' wait then passes beside the next wave's.
 - TCP sends a segment to or from a shelf again after 50 ms, for 200, from Linux 6.15. That still outlasts a delayed acknowledgement.
 
-| 40 shelves with one copy that stall like `noisy`, in virtual time; p50, p90 in ms, and calls | Before | After |
-| --- | --- | --- |
-| A few matches | 177, 287; 45 | 108, 213; 41 |
-| Two pages of them | 151, 293; 38 | 164, 274; 39 |
-| Many | 78, 142; 22 | 80, 156; 22 |
+| 453 segments on 110 shelves; before, after | Rounds | Calls | Segments searched |
+| --- | --- | --- | --- |
+| `known` | 3.7, **1.1** | 52, 48 | 67, 62 |
+| `place`, `pair` | 3.5, **2.1** | 60, 66 | 145, 121 |
+| `quote` | 3.7, **2.2** | 85, 107 | 223, 224 |
+| `prefix` | 4.6, **2.5** | 116, 155 | 414, 395 |
+| One word in an area | 2.3, 2.1 | 7.1, 6.9 | 7.2, 7.0 |
+| All, with counts | 2.3, 1.9 | 19.9, **22.3** | 41, 41 |
+
+Each side is one run with its own seed, and the kinds are told by the shape of their queries. The segments have 10,000 records, so matches are rarer than at full size, where the front should spare more.
+
+| 40 shelves with one copy that stall like `noisy`, in virtual time, and an empty head; p50, p90 in ms, and calls | Before | One shelf, and then all if it has nothing | The front |
+| --- | --- | --- | --- |
+| A few matches | 177, 287; 45 | 108, 213; 41 | 114, 195; 71 |
+| Two pages of them | 151, 293; 38 | 164, 274; 39 | 77, 152; 37 |
+| Many | 78, 142; 22 | 80, 156; 22 | **91, 199; 38** |
+
+So the price is an eighth more calls, and common words cost more while the head has no record with them. Using the front for areas too took `subject` to 1.4 rounds and a quarter more calls, and was dropped, since it has time to spare.
 
 With 0.5% of the 110 shelves' packets dropped, the slowest search took 141 ms, for 272, and the p99 of `known` was 87, for 229. That is one run each. The CPU of an ask did not change beyond the noise of the machine, so **the target of 1 ms is missed.**
 
 ## Late replies
 
-1% of the searches at ten billion came over 100 ms late. The simulation has no driver and no client's line, and still has late replies, of up to 914 ms: a planner that stands still at its deadline cannot reply.
+1% of the searches at ten billion came over 100 ms late. On those 38 machines 0.15, 0.07 and 0.02% did, at 500, 1,000 and 2,000 a second. In the first the driver sent nothing over 54 ms late, so **the driver alone was not the cause.**
+The simulation has no driver, and 1 of its 6,145 replies was late: a planner that stands still at its deadline cannot reply. But halts of 100 ms proved rare on real machines, so queues at a starved planner or its tunnel are the likelier cause. We did not show that.
 A report now says how many replies the driver made late by sending late.

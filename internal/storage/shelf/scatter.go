@@ -284,42 +284,10 @@ func (s *scatter) ask(q question, class cost, segments []int) error {
 }
 
 // await returns once the question has taken a reply for each segment that was sent.
-func (s *scatter) await() error { return s.awaitWave(wave{enough: s.deadline}) }
+func (s *scatter) await() error { return s.awaitWave(&wave{}) }
 
-// wave is the calls that were sent last, beside any that are still open of earlier ones.
-type wave struct {
-	sentAt time.Duration
-	calls  int // or zero if it is the last, so that all are waited for
-	// From enough on, the stragglers are not waited for: half of the calls, or the only one.
-	enough time.Duration
-}
-
-// sendWave is send for a wave after which more may be asked. It is given the usual time of its shelves, so that an overload causes no more calls.
-func (s *scatter) sendWave(segments []int) (w wave, ok bool) {
-	const wavesInTime = 10
-	earlier := len(s.calls)
-	w.sentAt, ok = s.host.Now(), s.send(segments)
-	patience := max(cmp.Or(s.Within, defaultWithin)/wavesInTime, pollEvery)
-	for _, c := range s.calls[earlier:] {
-		patience = max(patience, s.peers[c.shelf].patience(cheap))
-	}
-	w.calls, w.enough = len(s.calls)-earlier, w.sentAt+patience
-	return w, ok
-}
-
-// isOver reports whether the next wave should be sent, though some calls are open.
-func (w wave) isOver(calls []*call, now time.Duration) bool {
-	open := 0
-	for _, c := range calls {
-		if c.sentAt >= w.sentAt {
-			open++
-		}
-	}
-	return w.calls > 0 && (open == 0 || now >= w.enough && open <= (w.calls+1)/2)
-}
-
-// awaitWave is await, but may return once a wave is over. The stalls of its shelves then pass beside those of the next one's.
-func (s *scatter) awaitWave(w wave) error {
+// awaitWave is await, but may return once a wave is over.
+func (s *scatter) awaitWave(w *wave) error {
 	for prompt := len(s.calls) == 0 || s.calls[0].sentAt >= w.sentAt; ; {
 		s.arrived = s.inbox.take(s.arrived)
 		for _, a := range s.arrived {
@@ -340,20 +308,18 @@ func (s *scatter) awaitWave(w wave) error {
 		if now >= s.deadline {
 			return s.giveUp(s.calls[0].shelf, ErrUnreachable)
 		}
-		if w.isOver(s.calls, now) {
+		awaited, until := w.awaits(s.calls, now)
+		if awaited == 0 {
 			return nil
 		}
-		next := min(s.hedge(now), now+pollEvery, s.deadline)
-		if now < w.enough {
-			next = min(next, w.enough)
-		}
+		next := min(s.hedge(now), now+pollEvery, s.deadline, until)
 		if s.Idle != nil {
 			s.Idle()
 		}
-		// Until a call is slow or fails, nothing is to be done before all have been answered.
+		// Until a call is slow or fails, nothing is to be done before so many have been answered.
 		answers := 1
 		if prompt && len(s.lost) == 0 && !s.hedged {
-			answers = len(s.calls)
+			answers = awaited
 		}
 		prompt = s.inbox.wait(answers, next-now) && prompt
 	}

@@ -15,13 +15,11 @@ import (
 )
 
 const (
-	// A page asks firstWave shelves, then waveGrowth times as many, and so on up to lastWave, and then all that can still improve it.
-	firstWave, waveGrowth, lastWave = 1, 4, 16
 	// eagerBodies is the most bodies that a wave may bring with its hits, or flooredBodies if it has a floor, which few hits
 	// reach. Otherwise only the call with its best segment brings any, and the rest of the page's are fetched at the end.
 	eagerBodies, flooredBodies = 128, 1024
 	// Where matches are rare, each of the other calls brings up to rareBodies, so that there is seldom a round for the rest.
-	rareBodies = 2
+	rareBodies = 3
 )
 
 // search adds the shelved matches to a page of the head's own. It is the question of its scatter.
@@ -33,7 +31,7 @@ type search struct {
 	// wave is which bodies the present wave brings.
 	wave     index.Fetch
 	eager    bool // from all its calls
-	rare     bool // earlier waves have found nothing
+	rare     bool // little had been found when it was sent
 	counters []bucket.Counter
 	// left is the segments that may match and have not been asked, the best first.
 	left []prospect
@@ -53,10 +51,10 @@ type bounded struct {
 	sketch  *index.Sketch // or nil
 }
 
-// prospect is a segment, with the best rank that a match in it can have.
+// prospect is a segment, with the best and the worst rank that a match in it can have.
 type prospect struct {
-	segment int
-	best    int64
+	segment     int
+	best, worst int64
 }
 
 var searches = sync.Pool{New: func() any { return new(search) }}
@@ -90,7 +88,7 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 	s.scatter, s.query = c.newScatter(t, patience), q.Append(s.query[:0])
 	var err error
 	if inWaves {
-		err = s.askInWaves(f)
+		err = s.askInWaves(f, q.Split())
 	} else {
 		err = s.askAll(f, own)
 	}
@@ -109,7 +107,7 @@ func (s *search) screen(t *layout.Table, q *query.Query, stop func() bool) bool 
 	for i := range t.Segments {
 		sorts, may := t.Segments[i].Bounds.MayMatch(conditions)
 		if may && t.Live(i) > 0 && (p.Window == nil || t.Segments[i].MayHaveChanged(p.Window)) {
-			if _, wanted := s.bestRank(sorts); wanted {
+			if _, _, wanted := s.ranks(sorts); wanted {
 				s.bounded = append(s.bounded, bounded{i, sorts, t.Segments[i].Sketch.Load()})
 			}
 		}
@@ -127,22 +125,22 @@ func (s *search) screen(t *layout.Table, q *query.Query, stop func() bool) bool 
 				continue
 			}
 		}
-		if best, wanted := s.bestRank(b.sorts); wanted {
-			s.left = append(s.left, prospect{b.segment, best})
+		if best, worst, wanted := s.ranks(b.sorts); wanted {
+			s.left = append(s.left, prospect{b.segment, best, worst})
 		}
 	}
 	slices.SortFunc(s.left, func(a, b prospect) int { return cmp.Compare(b.best, a.best) })
 	return true
 }
 
-// bestRank returns the best rank of a match with one of those sort times, and whether the search could want such a match.
-func (s *search) bestRank(sorts record.Span) (best int64, wanted bool) {
+// ranks returns the best and the worst rank of a match with one of those sort times, and whether the search could want such a match.
+func (s *search) ranks(sorts record.Span) (best, worst int64, wanted bool) {
 	p, worst, best := &s.page, int64(math.MinInt64), int64(math.MaxInt64)
 	if p.Order.ByTime() {
 		first, last := p.Order.Rank(sorts.Start), p.Order.Rank(sorts.End)
 		worst, best = min(first, last), max(first, last)
 	}
-	return best, p.Count || best >= s.floor && (p.After == nil || worst <= p.After.Rank)
+	return best, worst, p.Count || best >= s.floor && (p.After == nil || worst <= p.After.Rank)
 }
 
 func (s *search) release() {
@@ -164,76 +162,11 @@ func (s *search) raiseFloor() {
 	}
 }
 
-// byRank is a search that needs no segment below its floor.
-type byRank struct{ *search }
-
-func (s byRank) outranks(segment int) bool { return s.bests[segment] < s.floor }
-
-func (s *search) askInWaves(f index.Fetch) error {
-	s.begin(byRank{s}, cheap)
-	s.bests = slices.Grow(s.bests[:0], len(s.table.Segments))[:len(s.table.Segments)]
-	for _, p := range s.left {
-		s.bests[p.segment] = p.best
-	}
-	for shelves := firstWave; len(s.left) > 0; shelves *= waveGrowth {
-		// If the best segments have been searched and had nothing, matches are too rare for a floor to come soon. If two waves have
-		// filled the page, those that are left are of the same times, and a higher floor would spare few.
-		s.rare = len(s.result.Hits) == 0 && (shelves > waveGrowth || shelves > firstWave && len(s.calls) == 0)
-		if s.rare || shelves > lastWave || shelves == lastWave && s.result.More {
-			shelves = len(s.peers)
-		}
-		w, ok := s.sendWave(s.nextWave(shelves, f))
-		if !ok {
-			return ErrUnavailable
-		}
-		if len(s.left) == 0 {
-			w.calls = 0
-		}
-		if err := s.awaitWave(w); err != nil {
-			return err
-		}
-		for len(s.left) > 0 && s.left[len(s.left)-1].best < s.floor {
-			s.left = s.left[:len(s.left)-1]
-		}
-	}
-	s.leaveStragglers(s.host.Now())
-	return s.await()
-}
-
-// nextWave takes from left all the segments of those shelves, up to a number, that have the best ones.
-func (s *search) nextWave(most int, f index.Fetch) []int {
-	var room [lastWave]int
-	shelves, now := room[:0], s.host.Now()
-	s.chosen = s.chosen[:0]
-	s.left = slices.DeleteFunc(s.left, func(p prospect) bool {
-		if most < len(s.peers) {
-			if shelf := s.choose(p.segment, now); !slices.Contains(shelves, shelf) {
-				if len(shelves) == most {
-					return false
-				}
-				shelves = append(shelves, shelf)
-			}
-		}
-		s.chosen = append(s.chosen, p.segment)
-		return true
-	})
-	unlimited := s.page
-	unlimited.Limit = 0 // that of a listing is more than an encoded page may have
-	calls, bodies := min(most, len(s.chosen)), min(f.Hits, s.page.Limit)
-	if s.eager = calls*bodies <= eagerBodies || s.page.Floor != nil && calls*bodies <= flooredBodies; !s.eager {
-		calls = 1
-	}
-	if s.wave, s.encodedPage = (index.Fetch{}), unlimited.Append(s.encodedPage[:0]); bodies <= flooredBodies {
-		s.wave = index.Fetch{Hits: f.Hits, Bytes: min(f.Bytes, mostBodyBytes/calls)}
-	}
-	return s.chosen
-}
-
 func (s *search) askAll(f index.Fetch, own func(query.Page) error) error {
 	groupings := s.page.Groupings
 	s.page.Groupings = deepened(groupings)
 	s.begin(s, costly)
-	s.send(s.nextWave(len(s.peers), f)) // no copy has been asked yet
+	s.send(s.nextWave(len(s.left), len(s.peers), f)) // no copy has been asked yet
 	if err := own(s.page); err != nil {
 		return err
 	}

@@ -114,11 +114,11 @@ func TestAHeadIsBehindOnlyWhileMostOfItsShelvesAre(t *testing.T) {
 }
 
 // timeFor returns how long a page with its bodies takes the head, which must find what the twin does.
-func (r *rig) timeFor(text string) (took time.Duration, calls uint64) {
+func (r *rig) timeFor(text string) time.Duration {
 	q, err := query.ParseText(text)
 	r.must(err)
 	var found [2]store.Result
-	before, began := r.head.Shelves().Stats.Calls.Load(), time.Now()
+	began := time.Now()
 	for i, s := range []*store.Store{r.head, r.twin} {
 		snap := s.Snapshot()
 		defer snap.Release()
@@ -127,7 +127,7 @@ func (r *rig) timeFor(text string) (took time.Duration, calls uint64) {
 	if !slices.EqualFunc(found[0].Hits, found[1].Hits, func(a, b index.Hit) bool { return a.ID == b.ID && bytes.Equal(a.Body, b.Body) }) {
 		r.Fatalf("%s: got %v, want %v", text, found[0].Hits, found[1].Hits)
 	}
-	return time.Since(began), r.head.Shelves().Stats.Calls.Load() - before
+	return time.Since(began)
 }
 
 func TestRareMatchesTakeTwoRoundsAndStallsOfTwoWavesOverlap(t *testing.T) {
@@ -136,15 +136,14 @@ func TestRareMatchesTakeTwoRoundsAndStallsOfTwoWavesOverlap(t *testing.T) {
 		for i := range r.shelves {
 			r.change(i, func(m *machine) { m.lag = lag })
 		}
-		var rare string
 		inTwo := 0
 		for i := range 40 {
 			text := fmt.Sprintf(`"w%d w%d" AND k%d`, i%5, 5+i, i%9) // a few of the records have all three
-			if took, calls := r.timeFor(text); took == 2*lag && calls > 16 {
-				inTwo, rare = inTwo+1, text
+			if r.timeFor(text) <= 2*lag {
+				inTwo++
 			}
 		}
-		if inTwo < 20 {
+		if r.Log(inTwo, "took two rounds"); inTwo < 25 {
 			r.Fatalf("only %d of 40 took two rounds", inTwo)
 		}
 		for first := range r.shelves {
@@ -152,7 +151,7 @@ func TestRareMatchesTakeTwoRoundsAndStallsOfTwoWavesOverlap(t *testing.T) {
 			for _, i := range stalled {
 				r.change(i, func(m *machine) { m.lag = stall })
 			}
-			if took, _ := r.timeFor(rare); took > stall+110*time.Millisecond {
+			if took := r.timeFor(`"w7 w1"`); took > stall*3/2 { // every segment has both words, and no record the phrase
 				r.Errorf("with shelves %v stalled it took %v", stalled, took)
 			}
 			for _, i := range stalled {
