@@ -160,3 +160,19 @@ func TestRareMatchesTakeTwoRoundsAndStallsOfTwoWavesOverlap(t *testing.T) {
 		}
 	})
 }
+
+func TestWavesThatOverlapFindWhatOneStoreDoes(t *testing.T) {
+	for copies := range 2 {
+		inRig(t, 16, 0, func(r *rig) {
+			r.settings.Copies = 1 + copies
+			r.must(r.settings.Save(r.home))
+			r.fill(4000)
+			for range 8 {
+				for i := range r.shelves {
+					r.change(i, func(m *machine) { m.lag = time.Duration(1+r.IntN(1<<r.IntN(8))) * time.Millisecond })
+				}
+				r.compare(12)
+			}
+		})
+	}
+}
