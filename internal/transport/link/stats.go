@@ -69,7 +69,7 @@ func (m *Core) Stats() Stats {
 		Refused: m.refused.Load(), Violations: m.violations.Load(),
 		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(), Retried: m.retried.Load(), Late: m.late.Load(), Uplink: m.pacer.rate.Load(),
 		Lossless: m.credit.lossless(),
-		Reach: m.reach.verdict(), Homes: m.standing.Load().homes, Carried: int(m.hops.Load() / 2), RelayRefused: m.relayRefused.Load(),
+		Reach:    m.reach.verdict(), Homes: m.standing.Load().homes, Carried: int(m.hops.Load() / 2), RelayRefused: m.relayRefused.Load(),
 	}
 	for kind := range s.Received {
 		s.Received[kind] = m.received[kind].Load()
