@@ -55,6 +55,7 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	if !o.json {
 		printNetwork(out, network, silentMirrors(ctx, o.node, network))
 		printProblems(out, problems)
+		printHarm(out, network)
 		printPair(out, network)
 		printLocal(out, network)
 		printShelves(out, network.Shelves)
@@ -187,11 +188,12 @@ func statusJSON(network schema.Network, problems map[string]string) any {
 		Mirror                *mirror `json:"mirror,omitzero"`
 		RoundTripMS           float64 `json:"round_trip_ms,omitzero"`
 		schema.Line
+		schema.Harm
 		Problem string `json:"problem,omitzero"`
 	}
 	members := make([]member, len(network.Members))
 	for i, m := range network.Members {
-		members[i] = member{m.Archive, m.Fresh, m.Synced, m.Roster, m.RosterVersion, m.Forked, m.Records, m.AgeMS, m.Pledge, m.Link, m.Version, m.Unsupported, m.Unreachable, nil, m.RoundTripMS, m.Line, problems[m.Archive]}
+		members[i] = member{m.Archive, m.Fresh, m.Synced, m.Roster, m.RosterVersion, m.Forked, m.Records, m.AgeMS, m.Pledge, m.Link, m.Version, m.Unsupported, m.Unreachable, nil, m.RoundTripMS, m.Line, m.Harm, problems[m.Archive]}
 		if m.Mirror != nil {
 			members[i].Mirror = &mirror{m.Mirror.Named, m.Mirror.Link}
 		}

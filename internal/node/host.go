@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/replication/datadir"
+	"tidewater/internal/search/coverage"
 )
 
 // host is what a node and a mirror both have, for as long as they run. It serves the writes to their archive.
@@ -39,6 +40,7 @@ type host struct {
 	disk       vfs.Watchdog
 	shown      shownVersions
 	permits    permit.Registry
+	missed     coverage.Tally
 }
 
 // newHost leaves the archive, the partner, the tasks and the line to its caller.

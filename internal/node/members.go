@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/replication/vouching"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -59,6 +60,8 @@ type Member struct {
 	// KnowsPartTime says that its manifest is of a release that can read a roster with that mark.
 	KnowsPartTime bool
 
+	schema.Harm
+
 	Mirror *MemberMirror // nil unless the roster gives it one
 }
 
@@ -99,6 +102,7 @@ func (n *Node) mayBeDeposed() bool {
 // members lists the roster by the view. Complete adds what the machine knows better.
 func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) {
 	now, self := n.clock(), n.plans.Machine
+	searches, missing := n.missed.Day(now.Mono)
 	n.plans.View.Read(func(state *view.State) {
 		members = make([]Member, len(state.Roster.Members))
 		for i, rm := range state.Roster.Members {
@@ -120,6 +124,9 @@ func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) 
 				if own := held.Standing.Own; own != nil {
 					m.Pledge = own.Kind
 				}
+			}
+			if m.Witnesses, m.MissingFrom = witnessesOf(state, now, rm.ID), missing[rm.Archive]; m.MissingFrom > 0 {
+				m.MissingShare = float64(m.MissingFrom) / float64(searches)
 			}
 			if relay, ok := n.mesh.RelayOf(rm.ID.FirstMachine()); ok {
 				if through, stays := state.Roster.ByID(relay.Member()); stays {

@@ -20,7 +20,11 @@ func (n *front) search(ctx context.Context, req planner.Request) (result planner
 	wake := make(chan struct{}, 1)
 	start := n.clock()
 	search := n.plans.Planner.Start(start, req, func() { notify(wake) })
-	defer func() { result = search.Finish(n.clock()) }() // after a panic too, so that the search keeps no turn
+	defer func() { // after a panic too, so that the search keeps no turn
+		if result = search.Finish(n.clock()); !req.Explain && ctx.Err() == nil { // status explains, and a client that hangs up waits for nobody
+			n.missed.Add(start.Mono, &result.Coverage, n.isMember)
+		}
+	}()
 	n.meters.planSeconds.Update((n.clock().Mono - start.Mono).Seconds())
 	n.lendIfStarved()
 	timer := time.NewTimer(req.Deadline)

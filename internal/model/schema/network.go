@@ -70,6 +70,24 @@ type Member struct {
 	Mirror      *Mirror     `json:"mirror,omitzero"`
 	About       about.About `json:"about,omitzero"`
 	Line
+	Harm
+}
+
+// Harm is what a member's trouble costs the others, or soon may.
+type Harm struct {
+	// MissingFrom counts the searches that the replying machine has planned within the last day, and that lacked the member.
+	// MissingShare is their share of all.
+	MissingFrom  uint64  `json:"missing_from,omitzero"`
+	MissingShare float64 `json:"missing_share,omitzero"`
+	// Witnesses is nil unless the member runs, and some of its witnesses do not.
+	Witnesses *Witnesses `json:"witnesses,omitzero"`
+}
+
+// Witnesses says how near a member is to taking no more writes.
+type Witnesses struct {
+	Off []string `json:"off,omitzero"` // without those that were removed
+	// Spare is how many more it can lose. Below zero it has stopped.
+	Spare int `json:"spare"`
 }
 
 // NodeRuns reports whether the member's node is fresh. Only that is a witness, and confirms rosters.

@@ -46,6 +46,9 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 			Link: linkNames[m.Link.State], Unreachable: m.Unreachable, About: m.About, Line: lineOf(m.Link, m.Relay),
 			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
 		}
+		if signedIn(r) || isLocal(r) { // a visitor learns neither the node's load nor whom to stop
+			out.Harm = m.Harm
+		}
 		if m.Mirror != nil {
 			out.Mirror = &schema.Mirror{
 				Named: m.Mirror.Named, Link: linkNames[m.Mirror.Link.State], RoundTripMS: milliseconds(m.Mirror.Link.RTT), LoadMS: milliseconds(m.Mirror.Load),

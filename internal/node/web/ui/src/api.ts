@@ -99,6 +99,11 @@ export interface Member {
   load_ms: number;
   /** It is running, but it and this node cannot reach each other. */
   unreachable?: boolean;
+  /** The node's searches of the last day that lacked it, and their share of all. */
+  missing_from?: number;
+  missing_share?: number;
+  /** Present while some of its witnesses are off. Spare is how many more it can lose. */
+  witnesses?: { off?: string[]; spare: number };
   mirror?: { named: boolean; link: "cold" | "up" | "down"; round_trip_ms?: number; load_ms: number };
 }
 

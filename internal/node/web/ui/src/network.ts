@@ -3,6 +3,7 @@ import * as api from "./api";
 import { boxShape } from "./area";
 import { byId, colour, fill, h } from "./dom";
 import { counted, duration, messageOf, moment, number, roughly } from "./format";
+import { describeHarm } from "./harm";
 import { frame } from "./map";
 import { MemberTable, mirrorStateOf, stateOf, states } from "./members";
 import { Overlay } from "./overlay";
@@ -118,6 +119,7 @@ function showHealth(self: string, members: api.Member[], local: api.Local): void
     ),
     h("div", { className: members.length > 200 ? "cells many" : "cells", ariaHidden: "true" }, ...cells),
     ...describeLocal(self, local).map((text) => h("p", "", h("strong", "", text))),
+    ...describeHarm(members).map((text) => h("p", "", text)),
     apart.length > 0 &&
       h("p", "", `${self} has no link to these members, though they are running: ${apart.join(", ")}.`),
   );

@@ -1207,6 +1207,7 @@ scenario("a killed node is named, and heads the network view", async (page) => {
   await page.getByRole("link", { name: "Network" }).click();
   await shows(page, "#member-rows tr:first-child", /a0002(unreachable|stale)/);
   await shows(page, "#health", /1 (Unreachable|Stale)/);
+  await shows(page, "#health", /Most often missing .*a0002 from \d+/);
   assert.doesNotMatch(await page.locator("#health").innerText(), /6\sFresh/);
   await page.getByLabel("Find an archive").fill("0005");
   await page.locator("#member-rows tr:only-child a").click();
