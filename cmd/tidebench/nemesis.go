@@ -27,7 +27,7 @@ func newNemesisCommand() *cobra.Command {
 		if earlier != "" {
 			s.Pledge = "area" // which every release knows
 		}
-		if nemesis.Roams(node) && !faults.TakeOver && !faults.Night {
+		if nemesis.Roams(node) && !faults.TakeOver && !faults.Night && !faults.Absences {
 			s.Pledge = "anything"
 		}
 		if homeLease > 0 {
@@ -48,6 +48,9 @@ func newNemesisCommand() *cobra.Command {
 			}
 			if faults.PartTime = spec.PartTime; faults.Night {
 				least = nemesis.MinNightNodes + spec.PartTime
+			}
+			if faults.Absences {
+				least = nemesis.MinAbsenceNodes
 			}
 			if spec.Nodes < least {
 				return fmt.Errorf("--nodes must be at least %d", least)
@@ -98,6 +101,7 @@ func newNemesisCommand() *cobra.Command {
 	flags.BoolVar(&faults.Partitions, "partitions", false, "also cut links; needs root, nft and a new network namespace")
 	flags.BoolVar(&faults.TakeOver, "take-over", false, "only take one machine from some archives at a time, and time how they go on")
 	flags.BoolVar(&faults.Night, "night", false, "only restart members while one other is off, and all that are part-time")
+	flags.BoolVar(&faults.Absences, "absences", false, "only keep members away for minutes, while their witnesses go too")
 	flags.IntVar(&spec.PartTime, "part-time", 0, "make so many of the nodes part-time")
 	flags.BoolVar(&faults.Members, "members", false, "also remove members, and admit them with new keys")
 	flags.StringVar(&earlier, "upgrade-from", "", "the path of an earlier program, which takes the first 20 s of load")

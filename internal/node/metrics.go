@@ -167,6 +167,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.counter("addenda_sent_total", w.Addenda)
 	s.counter("addenda_syncs_total", w.Syncs)
 	s.counter("witness_merges_total", w.Merges)
+	s.counter("closings_lifted_total", w.Lifts)
 	s.counter("resumes_total", w.Resumes)
 }
 

@@ -18,6 +18,8 @@ type Standing struct {
 	Own *Pledge
 	// Held is what the node stores as a witness, by ascending owner. It abstains for any other owner.
 	Held []Held
+	// Absences has a part of the manifest to itself, and is not in Append.
+	Absences *Absences
 	// Site and Region only help others to choose their witnesses.
 	Site   Site
 	Region Region
@@ -72,9 +74,9 @@ func (s Standing) Holds(owner wire.NodeID) (Held, bool) {
 	return s.Held[i], true
 }
 
-// ListsMoreThan reports whether s lists an edition that old does not.
+// ListsMoreThan reports whether s lists an edition or a closing that old does not.
 func (s Standing) ListsMoreThan(old Standing) bool {
-	return slices.ContainsFunc(s.Held, func(h Held) bool { return h.Listed && !slices.Contains(old.Held, h) })
+	return slices.ContainsFunc(s.Held, func(h Held) bool { return h.Listed && !slices.Contains(old.Held, h) }) || s.Absences.exceeds(old.Absences)
 }
 
 // Append encodes the standing:

@@ -247,11 +247,12 @@ func seed(entropy io.Reader) (func() *rand.Rand, error) {
 }
 
 // Finishing reports whether a clean stop should wait a little, with the tasks running, so that the member spoils no
-// search for words while it is down. It must be called until it reports false, or patience ends.
+// search for words while it is down, and strands no other. It must be called until it reports false, or patience ends.
 func (m *Member) Finishing() bool {
 	now := m.cfg.Clock()
 	defer m.Register.Refresh()
-	return m.Witness.Finish(now) && (!m.paired() || m.Register.Status().State.Leads()) && m.Publisher.Finish(now)
+	judged, needed := m.Witness.Finish(now)
+	return judged && (!m.paired() || m.Register.Status().State.Leads()) && m.Publisher.Finish(now) || needed
 }
 
 // Close saves what is kept lazily. No task may be running.

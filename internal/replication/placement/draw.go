@@ -1,7 +1,7 @@
 // Package placement chooses a member's witnesses. Its first ones follow from the roster alone (draw.go). It then spreads them over
 // machines, sites and regions (spread.go). Members find their sites by round trips (site.go), and operators name the regions.
 //
-// Safety rests only on the first draw, which every release must make alike.
+// Safety rests only on the first draw and on that of a jury, which every release must make alike.
 package placement
 
 import (
@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/view"
 )
 
@@ -51,4 +52,20 @@ func draw(r *roster.Roster, owner wire.NodeID, salt uint64) []wire.NodeID {
 // FirstOf returns the witnesses that a member starts with.
 func FirstOf(v *view.State, m *roster.Member) []wire.NodeID {
 	return v.FirstWitnesses(m.ID, func() []wire.NodeID { return First(v.Roster.At(max(m.Admitted, m.WitnessReset)), m.ID) })
+}
+
+// HasJuries reports whether a roster has enough voters for those.
+func HasJuries(r *roster.Roster) bool { return r.Voters() > rules.LeastJurors }
+
+// Jury returns, in ascending order, the voters that can carry a member's closing under the view's roster. There may be none.
+func Jury(v *view.State, owner wire.NodeID) []wire.NodeID {
+	if !HasJuries(v.Roster) {
+		return nil
+	}
+	return v.Jury(owner, func() []wire.NodeID {
+		const salt = 0 // no roster has that number
+		ids := ranked(v.Roster, owner, salt, rules.MostJurors, func(wire.NodeID) bool { return true })
+		slices.Sort(ids)
+		return ids
+	})
 }

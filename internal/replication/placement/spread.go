@@ -136,22 +136,7 @@ func spread(candidates []place, home place) (ids []wire.NodeID, cost int) {
 // out of reach for too long. Fresh members within reach fill the other places, and replace kept ones where that spreads them better.
 // Salt is the number of the roster from which the first were drawn.
 func (pl *Placer) Choose(now clock.Instant, v *view.State, r *roster.Roster, salt uint64, kept []wire.NodeID) (_ []wire.NodeID, due bool) {
-	home := pl.placeOf(now, v, r, pl.Self)
-	if !pl.Mirrored {
-		home.site = 0 // near witnesses make writes quicker
-	}
-	others := ranked(r, pl.Self, salt, shortlist, func(id wire.NodeID) bool {
-		return v.Entry(id).Fresh(now) && !slices.Contains(kept, id) && pl.Net.Path(id.FirstMachine()).State != wire.Down
-	})
-	var places []place
-	centralSite, centralRegion := centre(v)
-	for _, id := range slices.Concat(kept, others) {
-		p := pl.placeOf(now, v, r, id)
-		if p.central = p.site == centralSite; p.region == centralRegion {
-			p.region = 0
-		}
-		places = append(places, p)
-	}
+	places, home := pl.placesOf(now, v, r, slices.Concat(kept, pl.Candidates(now, v, r, salt, kept)))
 	next, cost := spread(places, home)
 	if len(kept) == pledge.MaxWitnesses {
 		unplaced := slices.ContainsFunc(places[:len(kept)], func(p place) bool { return p.site == 0 })
@@ -168,4 +153,33 @@ func (pl *Placer) Choose(now clock.Instant, v *view.State, r *roster.Roster, sal
 		pl.spreadAt, pl.respreads = now.Mono, min(pl.respreads+1, mostRespreads)
 	}
 	return next, true
+}
+
+// Candidates returns the fresh members within reach that Choose considers beside those kept, in its order.
+func (pl *Placer) Candidates(now clock.Instant, v *view.State, r *roster.Roster, salt uint64, kept []wire.NodeID) []wire.NodeID {
+	return ranked(r, pl.Self, salt, shortlist, func(id wire.NodeID) bool {
+		return v.Entry(id).Fresh(now) && !slices.Contains(kept, id) && pl.Net.Path(id.FirstMachine()).State != wire.Down
+	})
+}
+
+// Among returns the best witnesses among some members, and the earlier of equal ones.
+func (pl *Placer) Among(now clock.Instant, v *view.State, r *roster.Roster, ids []wire.NodeID) []wire.NodeID {
+	best, _ := spread(pl.placesOf(now, v, r, ids))
+	return best
+}
+
+// placesOf returns the places of some members, and the node's own.
+func (pl *Placer) placesOf(now clock.Instant, v *view.State, r *roster.Roster, ids []wire.NodeID) (places []place, home place) {
+	if home = pl.placeOf(now, v, r, pl.Self); !pl.Mirrored {
+		home.site = 0 // near witnesses make writes quicker
+	}
+	centralSite, centralRegion := centre(v)
+	for _, id := range ids {
+		p := pl.placeOf(now, v, r, id)
+		if p.central = p.site == centralSite; p.region == centralRegion {
+			p.region = 0
+		}
+		places = append(places, p)
+	}
+	return places, home
 }

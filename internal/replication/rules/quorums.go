@@ -42,3 +42,19 @@ func ShrunkSize(witnesses, running int) int {
 	}
 	return max(running, pledge.MinWitnesses)
 }
+
+// A member's jury is so many of the other voters. One that would have fewer than LeastJurors has none, since it could not be
+// ruled out by them with three off. With 30% off, too few of MostJurors run for one member in 100,000.
+const (
+	LeastJurors = 12
+	MostJurors  = 128
+)
+
+// ClosingQuorum is how many of six witnesses close a ward before jurors take that up. They share three with a write quorum.
+const ClosingQuorum = 5
+
+// AssentQuorum returns how many of so many jurors must assent before a witness lifts its closing.
+func AssentQuorum(jurors int) int { return jurors / 2 }
+
+// CarryingQuorum returns how many must carry a closing for a planner to go by it. They share three with an AssentQuorum, so two may lie.
+func CarryingQuorum(jurors int) int { return jurors - AssentQuorum(jurors) + 3 }

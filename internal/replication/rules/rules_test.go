@@ -33,6 +33,17 @@ func TestQuorumsOverlap(t *testing.T) {
 	}
 }
 
+func TestAClosingBearsTwoFaultyWitnessesAndTwoFaultyJurors(t *testing.T) {
+	if ClosingQuorum+WriteQuorum(pledge.MaxWitnesses)-pledge.MaxWitnesses < 3 {
+		t.Error("a closing and a write share fewer than three witnesses")
+	}
+	for n := LeastJurors; n <= MostJurors; n++ {
+		if CarryingQuorum(n)+AssentQuorum(n)-n < 3 || CarryingQuorum(n) > n-3 {
+			t.Errorf("of %d jurors, %d carry and %d assent", n, CarryingQuorum(n), AssentQuorum(n))
+		}
+	}
+}
+
 func TestAShrunkSetBearsOneMoreLoss(t *testing.T) {
 	for n := pledge.MinWitnesses; n <= pledge.MaxWitnesses; n++ {
 		for running := pledge.MinWitnesses; running <= n; running++ {
@@ -54,6 +65,7 @@ func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
 		"a successor, a lease and a search under it":  TakeoverWait >= KeyLease+SearchTime,
 		"a key's lease, the round that proves it":     KeyLease-LeaseMargin > ReplyTime,
 		"a leader's lease, its first part":            LeaseTime > LeadTime,
+		"a juror's bar, an assent and a beat":         BarTime-BarTime/32 >= AssentTime+manifest.Lease,
 		"a drop, a planner's lease and its search":    DropWait >= manifest.Lease+SearchTime,
 	} {
 		if !holds {

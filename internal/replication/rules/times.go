@@ -36,3 +36,11 @@ const (
 	// It outlasts a planner's lease on the earlier pledge, and then the longest search.
 	DropWait = manifest.Lease + ask.MaxDeadline + time.Second
 )
+
+// A juror that assents to a lift, or starts, takes no closing up until every beat from before that lift has run out.
+const (
+	// AssentTime is how long after its request an assent counts.
+	AssentTime = 10 * time.Second
+	// BarTime is that wait.
+	BarTime = AssentTime + manifest.Lease + 3*time.Second
+)

@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/view"
 )
 
@@ -34,7 +35,7 @@ func NamingPledge(v *view.State, id wire.NodeID) *pledge.Pledge {
 // Newest reports whether a read quorum of fresh witnesses hold no later pledge of a member than p.
 func (ps Pledges) Newest(id wire.NodeID, p *pledge.Pledge) bool {
 	member, _ := ps.view.Roster.ByID(id)
-	_, vouched := ps.vouched(member, p.Witnesses, func(h pledge.Held) bool { return h.Number <= p.Number })
+	_, vouched := ps.vouched(member, p.Witnesses, rules.ReadQuorum(len(p.Witnesses)), func(_ *pledge.Standing, h pledge.Held) bool { return h.Number <= p.Number })
 	return vouched && p.Number >= pledge.First(member.WitnessReset)
 }
 

@@ -50,20 +50,35 @@ func (ps Pledges) older(a, b clock.Instant) clock.Instant {
 // Of returns the pledge by which a silent node may be judged: every write that it acknowledged before asOf
 // is inside it. If its kind KeepsToManifest, the view's manifest of the node covers those writes too.
 // That holds while a read quorum of the pledge's witnesses are fresh and hold nothing newer,
-// since any write quorum that stored something newer shares a witness with them.
+// since any write quorum that stored something newer shares a witness with them. It also holds while its jury carries its closing.
 // It never holds for a member that was once alone, which a snapshot could take back to writing without witnesses.
 func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok bool) {
-	member, ok := ps.view.Roster.ByID(id)
-	m := ps.view.Entry(id).Manifest
-	if !ok || member.OnceAlone || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
+	member, m := ps.pledged(id)
+	if m == nil {
 		return nil, asOf, false
 	}
 	p = m.Standing.Own
-	asOf, ok = ps.vouched(member, p.Witnesses, func(h pledge.Held) bool {
-		// A listing with no edition says that the node never started.
-		return h.Number <= p.Number && (p.Kind != pledge.Manifest || h.Listed && h.Edition.Version != 0 && !m.Edition().Before(h.Edition))
-	})
+	asOf, ok = ps.vouched(member, p.Witnesses, rules.ReadQuorum(len(p.Witnesses)), func(_ *pledge.Standing, h pledge.Held) bool { return bearsOut(h, m) })
+	if !ok {
+		asOf, ok = ps.carried(m)
+	}
 	return p, asOf, ok
+}
+
+// pledged returns a member and its manifest, or no manifest if that has no pledge by which it could be judged.
+func (ps Pledges) pledged(id wire.NodeID) (*roster.Member, *manifest.Manifest) {
+	member, ok := ps.view.Roster.ByID(id)
+	m := ps.view.Entry(id).Manifest
+	if !ok || member.OnceAlone || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
+		return nil, nil
+	}
+	return member, m
+}
+
+// bearsOut reports whether a witness holds nothing newer than a manifest. A listing with no edition says that the node never started.
+func bearsOut(h pledge.Held, m *manifest.Manifest) bool {
+	p := m.Standing.Own
+	return h.Number <= p.Number && (p.Kind != pledge.Manifest || h.Listed && h.Edition.Version != 0 && !m.Edition().Before(h.Edition))
 }
 
 // NeverWrote reports whether a member with no manifest had no records at asOf, which is less than a lease ago. It could not have
@@ -75,19 +90,21 @@ func (ps Pledges) NeverWrote(id wire.NodeID) (asOf clock.Instant, ok bool) {
 	if !ok || !ps.current || ps.view.Entry(id).Manifest != nil || !MayBeEmpty(member) || ps.view.Roster.StewardsSet > 0 {
 		return asOf, false
 	}
-	if asOf, ok = ps.vouched(member, placement.FirstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 }); ok {
+	first := placement.FirstOf(ps.view, member)
+	neverStarted := func(_ *pledge.Standing, h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 }
+	if asOf, ok = ps.vouched(member, first, rules.ReadQuorum(len(first)), neverStarted); ok {
 		return asOf, true
 	}
 	asOf, ok = ps.view.EmptyAsOf[id]
 	return ps.older(asOf, ps.currentAt), ok && ps.now.Age(asOf) < manifest.Lease
 }
 
-// vouched reports whether a read quorum of fresh witnesses publish something about a member that satisfies agrees. asOf
+// vouched reports whether so many fresh witnesses publish something about a member that satisfies agrees. asOf
 // is the oldest of the beats on which that rests.
 //
 // Under steps that new stewards have dropped, the member may have left these witnesses without telling them. So their word
 // counts only about a member that is known to have had the change of stewards.
-func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees func(pledge.Held) bool) (asOf clock.Instant, ok bool) {
+func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, need int, agrees func(*pledge.Standing, pledge.Held) bool) (asOf clock.Instant, ok bool) {
 	v, now := ps.view, ps.now
 	if m := v.Entry(member.ID).Manifest; member.Admitted < v.Roster.StewardsSet && (m == nil || !v.Roster.ShowsStewards(m.RanWith())) {
 		return asOf, false
@@ -99,11 +116,10 @@ func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees
 		if _, stays := v.Roster.ByID(witness); !stays || !e.Fresh(now) || member.Admitted > 1 && !v.Roster.Includes(e.RosterVersion) {
 			continue
 		}
-		if h, holds := e.Manifest.Standing.Holds(member.ID); holds && agrees(h) {
+		if h, holds := e.Manifest.Standing.Holds(member.ID); holds && agrees(&e.Manifest.Standing, h) {
 			vouched = append(vouched, e.Vouched)
 		}
 	}
-	need := rules.ReadQuorum(len(witnesses))
 	if !ps.current || len(vouched) < need {
 		return asOf, false
 	}

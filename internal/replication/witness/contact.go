@@ -120,13 +120,13 @@ func (w *Witness) sendTells(now clock.Instant) {
 			continue
 		}
 		if now.Mono >= c.sentAt+c.wait {
-			m := message{kind: tell, asker: w.wards.nonce, sent: now.Mono}
+			m := message{kind: tell, asker: w.wards.nonce, sent: now.Mono, needs: w.mover.moving(now)}
 			if w.mayClaim(c) {
 				m.stamps[claim], m.over = w.claim, c.shown
 			}
 			if c.claimed && w.phase == checked && w.begun() {
 				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.signer), w.header, c.last.nonce
-				m.joint = w.handsOver()
+				m.joint, m.closed = w.handsOver(), mayBeClosed(w, now)
 			}
 			w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, m.encode())
 			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)

@@ -18,6 +18,7 @@
 //	pair_      One that is leaves its log, reads and manifests to the register.
 //	ward_      Type Wards. A witness syncs what it is told, and lists a silent ward in its own manifest, for package vouching to read.
 //	           After a start it abstains, until the ward or a read quorum of its other witnesses have brought it up to date.
+//	           It closes a ward that stays away, whose jury then carries the listing on. It gives notice before a clean stop.
 //	home_      The files beside the key.
 //	data_      Those in the data folder.
 //	released_  A mirror that answers without being paired, and the forms of earlier releases.

@@ -39,11 +39,16 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	case in.kind == echo:
 		w.wards.hearDropped(&in.message)
 		w.wards.hearExtent(in.from, &in.message)
+		w.mover.hearEcho(in.from, &in.message)
 		w.hearRollCall(now, in.from, &in.message)
 		w.hearEcho(now, in.from, &in.message)
 	case in.kind == testimony:
 		w.wards.hearTestimony(in.from, &in.message)
+	case in.kind == assent:
+		w.wards.hearAssent(now, in.from, &in.message)
 	case v == register.Mute:
+	case in.kind == plea:
+		w.wards.hearPlea(now, in.sender, &in.message)
 	case in.kind == inquiry:
 		w.wards.hearInquiry(now.Mono, in.sender, &in.message)
 	case v == register.Votes && !w.outrunsOriginal(now, in):
@@ -79,6 +84,7 @@ func (w *Witness) echoes(now clock.Instant) func(owner wire.NodeID) message {
 	current := w.Status().Answers && w.hasLease(now) && w.roster == w.cfg.Chain.Current()
 	return func(owner wire.NodeID) message {
 		m := message{roster: w.roster.Version(), current: current, beside: w.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.rechartered()}
+		m.leaving = w.wards.notice.given()
 		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(owner) != nil {
 			m.extent = w.extent()
 		}

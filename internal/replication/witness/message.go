@@ -120,6 +120,8 @@ const (
 	receipt                      // its report
 	inquiry                      // witness to witness: what do you hold of this owner?
 	testimony                    // the answer to an inquiry
+	plea                         // witness to juror: this owner is back, so drop its closing
+	assent                       // the answer to a plea
 )
 
 // message is any message of this package. Each kind uses only some of the fields.
@@ -138,7 +140,7 @@ type message struct {
 	// sent is when the owner made a request, by its own clock, and round numbers an addendum. The reply repeats both.
 	sent  time.Duration
 	round uint64
-	// about is the owner that an inquiry or a testimony concerns.
+	// about is the owner that an inquiry, a plea or their answer concerns.
 	about wire.NodeID
 	// head and delta are a manifest. have, unless it is nil, lists the parts from which a delta must start.
 	head, delta, have []byte
@@ -148,6 +150,10 @@ type message struct {
 	confirmed bool
 	// joint says in a tell or a testimony that the header's pledge is being handed over; see Witness.handsOver.
 	joint bool
+	// closed says in an echo or a testimony that the witness has closed the owner, and in a tell that any may have.
+	closed bool
+	// leaving says in an echo that its sender has given notice, and needs in a tell that the owner cannot do without it yet.
+	leaving, needs bool
 	// knowsRegisters says that the sender is of a later release than 0.3.0. encode always sets it.
 	knowsRegisters bool
 	// knowsHomeLeases says the same of 0.5.0.
@@ -200,6 +206,9 @@ const (
 	tagDropped   = 31*wire.Field | wire.Blob // one for each
 	tagRecharter = 44*wire.Field | wire.Number
 	tagHome      = 27*wire.Field | wire.Number
+	tagClosed    = 45*wire.Field | wire.Number
+	tagLeaving   = 46*wire.Field | wire.Number
+	tagNeeds     = 47*wire.Field | wire.Number
 )
 
 // maxSteps bounds the roster steps in one testimony.
@@ -220,6 +229,7 @@ func (m *message) encode() []byte {
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagUnsure, m.unsure), tagBeside, m.beside)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagCurrent, m.current), tagRegisters, true)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagRecharter, m.rechartered), tagHome, true)
+	dst = wire.AppendFlag(wire.AppendFlag(wire.AppendFlag(dst, tagClosed, m.closed), tagLeaving, m.leaving), tagNeeds, m.needs)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -247,7 +257,7 @@ func decode(body []byte) (m message, err error) {
 	for f.Next() {
 		switch f.Tag {
 		case tagKind:
-			if m.kind = messageKind(f.Uint()); f.Uint() > uint64(testimony) {
+			if m.kind = messageKind(f.Uint()); f.Uint() > uint64(assent) {
 				f.Unknown()
 			}
 		case tagClaim, tagProgress, tagHeader:
@@ -280,6 +290,12 @@ func decode(body []byte) (m message, err error) {
 			m.knowsRegisters = f.Flag()
 		case tagHome:
 			m.knowsHomeLeases = f.Flag()
+		case tagClosed:
+			m.closed = f.Flag()
+		case tagLeaving:
+			m.leaving = f.Flag()
+		case tagNeeds:
+			m.needs = f.Flag()
 		case tagBeside:
 			m.beside = f.Flag()
 		case tagCurrent:

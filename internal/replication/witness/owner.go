@@ -53,6 +53,7 @@ type owner struct {
 	poller
 	pledger
 	placer *placement.Placer
+	mover  mover
 }
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {

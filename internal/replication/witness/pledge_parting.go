@@ -25,8 +25,11 @@ type parter struct {
 func (w *Witness) prepareParting() {
 	w.leaves, w.dirty = nil, true
 	for _, d := range w.state.Wards {
+		if !d.Doubt && !d.closed() { // a closing is lifted only by the jury
+			w.leaves = append(w.leaves, d.Owner)
+		}
 		if !d.Doubt {
-			w.leaves, d.Doubt, d.confirmed = append(w.leaves, d.Owner), true, false
+			d.Doubt, d.confirmed = true, false
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -33,11 +34,15 @@ func (w *Witness) watch(now clock.Instant) {
 		w.wards.boundAmnesia()
 	}
 	own := w.state.Own.p
+	if w.mover.moving(now) {
+		return
+	}
 	w.successors, w.wishedAt = nil, 0
 	w.cfg.View.Read(func(v *view.State) { w.placer.FindSite(v, w.roster, w.question) })
 	w.callRoll(now)
 	w.cfg.View.Read(func(v *view.State) {
 		var kept []wire.NodeID
+		hurries := dwindling(now, v, w.cfg.Net, own.Witnesses)
 		for _, c := range w.contacts {
 			e := v.Entry(c.id)
 			if e.Fresh(now) {
@@ -48,6 +53,8 @@ func (w *Witness) watch(now clock.Instant) {
 			}
 			if w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down {
 				c.apartSince = now.Mono
+			} else if hurries {
+				continue
 			}
 			// Two members behind NAT hear of each other by gossip, and never connect.
 			if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter && now.Mono-c.apartSince < manifest.Lease+replaceAfter {
@@ -56,6 +63,24 @@ func (w *Witness) watch(now clock.Instant) {
 		}
 		w.chooseSuccessors(now, v, kept)
 	})
+}
+
+// dwindling reports whether a large alliance's members are going one by one, and have left a node no witness to spare. It then
+// replaces those out of reach without the usual wait. When many go together, as when a site is cut off, they may be back at once.
+func dwindling(now clock.Instant, v *view.State, net wire.Net, witnesses []wire.NodeID) bool {
+	down := slices.DeleteFunc(slices.Clone(witnesses), func(id wire.NodeID) bool { return net.Path(id.FirstMachine()).State != wire.Down })
+	silent := func(id wire.NodeID) bool { return !v.Entry(id).Fresh(now) }
+	if !placement.HasJuries(v.Roster) || len(witnesses) < pledge.MaxWitnesses || len(witnesses)-len(down) != rules.WriteQuorum(len(witnesses)) || !slices.ContainsFunc(down, silent) {
+		return false
+	}
+	const together = 3 * time.Minute
+	lately := 0
+	for i := range v.Entries {
+		if e := &v.Entries[i]; e.Manifest != nil && now.Age(e.Vouched) >= falterAfter && now.Age(e.Vouched) < together {
+			lately++
+		}
+	}
+	return 5*lately < v.Roster.Voters()
 }
 
 // chooseSuccessors sets w.successors if the witnesses should change. Where no other member can take a silent one's place, the set

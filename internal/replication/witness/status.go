@@ -126,7 +126,7 @@ func (w *Witness) witnessing() (sets [][]wire.NodeID) {
 func (w *Witness) showStanding() {
 	next := w.shown.standing
 	if w.wards.change {
-		next.Held, w.wards.change = w.wards.held(), false
+		next.Held, next.Absences, w.wards.change = w.wards.held(), w.wards.absences(), false
 	}
 	next.Own, next.Site, next.Region = nil, w.placer.Site(), w.placer.Region
 	if w.trusted() && w.settled(w.self().Admitted) {
@@ -134,7 +134,8 @@ func (w *Witness) showStanding() {
 			next.Own = w.chosen
 		}
 	}
-	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || next.Region != w.shown.standing.Region || !slices.Equal(next.Held, w.shown.standing.Held) {
+	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || next.Region != w.shown.standing.Region ||
+		!slices.Equal(next.Held, w.shown.standing.Held) || !next.Absences.Equal(w.shown.standing.Absences) {
 		w.cfg.Courier.SetStanding(next)
 		// The witnesses no longer vouch for the previous pledge, so the new one is gossiped before the gate lets a
 		// write rely on it.

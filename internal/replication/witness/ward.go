@@ -42,6 +42,10 @@ type ward struct {
 	// cured says that those have ended a Doubt, on the strength of something that the log may yet lack.
 	cured bool
 	merge
+	closing
+	// toldAt is when the owner's last tell came, and needs what that said.
+	toldAt time.Duration
+	needs  bool
 	// heardAt is when the owner last sent this process a header or an addendum, and calledAt when mayBeRunning last
 	// asked it to.
 	heardAt, calledAt time.Duration
@@ -108,6 +112,8 @@ type Wards struct {
 	reports   []envelope
 	// postponed holds each member's last tell, while the process is unsure.
 	postponed []received
+	juror     juror
+	notice    notice
 
 	openedAt, mergeFrom, nextLook time.Duration
 	strays                        bool // this start has dropped a ward that no member of its roster signed
@@ -122,11 +128,12 @@ type wardsNode interface {
 	outrunsOriginalsWrites(now clock.Instant, owner wire.NodeID, told stamp) bool
 	sawAllOf(*roster.Member) bool
 	knowsAllAdmissions() bool
-	// heardTell is the one call that changes anything there.
+	// These two are the only calls that change anything there.
+	stored(now clock.Instant, roster uint64) bool
 	heardTell(from wire.NodeID, process uint64)
 }
 
-// reply is a testimony that is due.
+// reply is a testimony, a plea or an assent that is due.
 type reply struct {
 	to wire.ReturnAddress
 	message
@@ -155,7 +162,7 @@ func (w *Wards) call(owner wire.NodeID) {
 func (w *Wards) open(now clock.Instant) (whole bool, err error) {
 	w.nonce = w.cfg.Register.Process()
 	w.openedAt, w.mergeFrom = now.Mono, now.Mono+rules.MergeWait
-	w.strays = w.reseatWards()
+	w.strays, w.juror = w.reseatWards(), newJuror(now, w.cfg.Self)
 	var heard [][]byte
 	if w.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
 		return false, err
@@ -208,7 +215,7 @@ func (w *Wards) genuine(owner *roster.Member, told, held [slots]stamp) bool {
 }
 
 // hearTell handles a tell or a report from an owner. It keeps each stamp that outranks the one held, but
-// takes a header only from the process with the highest claim. It returns the ward if that is the sender, and otherwise nil.
+// takes a header only from the process with the highest claim. It returns the ward if that is the sender and is not closed, and otherwise nil.
 func (w *Wards) hearTell(now clock.Instant, sender wire.ReturnAddress, m *message) *ward {
 	from := sender.Machine.Member()
 	owner, member := w.node.members().ByID(from)
@@ -251,6 +258,17 @@ func (w *Wards) hearTell(now clock.Instant, sender wire.ReturnAddress, m *messag
 	}
 	if !m.stamps[claim].same(d.Stamps[claim]) {
 		w.owe(from, m)
+		return nil
+	}
+	if m.kind == tell {
+		d.toldAt, d.needs = now.Mono, m.needs
+	}
+	if m.closed && m.stamps[header].exists() && !d.confirmed {
+		w.suspectClosing(d)
+	}
+	if d.closed() {
+		w.beginLift(d)
+		d.hear(now.Mono, m)
 		return nil
 	}
 	if h := m.stamps[header]; h.outranks(d.Stamps[header]) {
@@ -298,7 +316,7 @@ func (w *Wards) sendReplies(echoTo func(owner wire.NodeID) message) {
 		m.kind, m.nonce, m.asker, m.sent = echo, w.nonce, due.asker, due.sent
 		if i := w.findWard(due.owner); i >= 0 {
 			d := w.state.Wards[i]
-			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
+			m.stamps, m.confirmed, m.doubt, m.closed = d.Stamps, d.confirmed, d.Doubt, d.closed()
 		}
 		w.reply(wire.ReturnAddress{Machine: due.owner.FirstMachine()}, &m)
 	}

@@ -35,6 +35,7 @@ const (
 	entryProgress = 2*wire.Field | wire.Blob | wire.Required
 	entryHead     = 3*wire.Field | wire.Blob | wire.Required
 	entryDelta    = 4*wire.Field | wire.Blob | wire.Required
+	entryClosed   = 5*wire.Field | wire.Number | wire.Required
 )
 
 // addendaLog is the open addendaFile. One frame holds the changes of all wards, so that they share one sync.
@@ -54,6 +55,8 @@ type custody struct {
 	// logged and position are the manifest and the progress stamp as last synced.
 	logged   *manifest.Manifest
 	position stamp
+	// closedIn is zero, or the version of the roster under which the ward was closed. loggedClosedIn is that as last synced.
+	closedIn, loggedClosedIn uint64
 }
 
 // holdSent is hold for a manifest that one of the owner's machines has sent under an incarnation.
@@ -91,7 +94,7 @@ func (w *Wards) hold(d *ward, head *manifest.Head, delta []byte) error {
 func appendEntry(frame []byte, d *ward, base *manifest.Manifest) []byte {
 	return wire.AppendNested(frame, logEntry, func(b []byte) []byte {
 		b = wire.AppendNested(wire.AppendUint(b, entryOwner, d.Owner), entryProgress, d.Stamps[progress].append)
-		b = wire.AppendBlob(b, entryHead, d.manifest.Bytes())
+		b = wire.AppendBlob(wire.AppendUint(b, entryClosed, d.closedIn), entryHead, d.manifest.Bytes())
 		return wire.AppendNested(b, entryDelta, func(b []byte) []byte { return d.manifest.AppendSince(b, base) })
 	})
 }
@@ -110,7 +113,7 @@ func (w *Wards) saveAddenda() error {
 		case d.manifest == nil:
 		case afresh:
 			frame = appendEntry(frame, d, nil)
-		case d.manifest != d.logged || !d.position.same(d.Stamps[progress]):
+		case d.manifest != d.logged || !d.position.same(d.Stamps[progress]) || d.closedIn != d.loggedClosedIn:
 			frame = appendEntry(frame, d, d.logged)
 		}
 	}
@@ -140,6 +143,9 @@ func (w *Wards) saveAddenda() error {
 	}
 	for _, d := range w.state.Wards {
 		d.logged, d.position = d.manifest, d.Stamps[progress]
+		if d.manifest != nil && d.loggedClosedIn != d.closedIn {
+			d.loggedClosedIn, w.change = d.closedIn, true
+		}
 	}
 	for _, r := range w.registers {
 		r.Saved(afresh)
@@ -236,6 +242,8 @@ func readEntry(entry []byte, held map[wire.NodeID]custody) error {
 			r := wire.NewReader(f.Blob())
 			c.position = readStamp(&r)
 			f.Check(r.Done())
+		case entryClosed:
+			c.closedIn = f.Uint()
 		case entryHead:
 			signed = f.Blob()
 		case entryDelta:
@@ -277,7 +285,7 @@ func (w *Wards) openAddenda() (whole bool, err error) {
 				d.Stamps[progress] = c.position
 			}
 			if id == d.Owner && (w.node.members().Forks() == 0 || w.signedBy(member, c.manifest)) {
-				d.manifest = c.manifest
+				d.manifest, d.closedIn, w.unlogged = c.manifest, c.closedIn, w.unlogged || c.closedIn != 0
 			}
 		}
 	}

@@ -65,6 +65,9 @@ func (w *Wards) lookAtWards(now clock.Instant) {
 	if now.Mono < w.mergeFrom {
 		lookBy(w.mergeFrom)
 	}
+	if answerBy := w.notice.givenAt + answerWait; w.notice.given() && now.Mono < answerBy {
+		lookBy(min(answerBy, now.Mono+retryFirst))
+	}
 	if w.noteEmpty(now) {
 		lookBy(now.Mono + lookEvery)
 	}
@@ -78,10 +81,12 @@ func (w *Wards) lookAtWards(now clock.Instant) {
 			e := v.Entry(d.Owner)
 			d.viewed, d.silent = e.Manifest, true
 			w.keepPledge(d)
-			if left := listAfter - now.Age(e.Vouched); e.Manifest != nil && left > 0 {
+			if left := listAfter - now.Age(e.Vouched); e.Manifest != nil && left > 0 && !w.unanswered(now, d) {
 				d.silent, d.calledAt = false, 0
 				lookBy(now.Mono + left)
+				w.beginLift(d)
 			}
+			d.due = d.silent && w.wantsClosing(now, v, d)
 		}
 	})
 	for _, d := range w.state.Wards {
@@ -101,6 +106,8 @@ func (w *Wards) lookAtWards(now clock.Instant) {
 			w.confirm(d, true, true)
 		}
 		switch {
+		case d.due && d.current && d.confirmed && w.unanswered(now, d):
+			w.list(now, d, member)
 		case d.heardAt != 0 && now.Mono < d.heardAt+lookEvery:
 			lookBy(d.heardAt + lookEvery) // a busy ward may have had only 9 s of its lease left
 		case !d.current || !d.confirmed:
@@ -111,7 +118,7 @@ func (w *Wards) lookAtWards(now clock.Instant) {
 			lookBy(d.appendedAt + lookEvery)
 		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
 		case d.manifest != nil && d.Stamps[header].exists():
-			w.list(d, member)
+			w.list(now, d, member)
 		case d.neverStarted() && d.viewed == nil && vouching.MayBeEmpty(member) && !w.state.Reseated:
 			d.listed, w.change = true, w.change || !d.listed
 		}
@@ -150,9 +157,13 @@ func (w *Wards) mayBeRunning(now clock.Instant, d *ward) bool {
 	return now.Mono < d.calledAt+lookEvery
 }
 
-// list vouches for a silent ward's highest edition, and gossips it unless a later one is known.
-func (w *Wards) list(d *ward, member *roster.Member) {
-	d.listed, w.change = true, w.change || !d.listed
+// list vouches for a silent ward's highest edition, closes the ward if that is due, and gossips the edition unless a later one is known.
+func (w *Wards) list(now clock.Instant, d *ward, member *roster.Member) {
+	d.listed, d.lift, w.change = true, nil, w.change || !d.listed
+	if d.due {
+		w.closeWard(d, w.node.members().Version())
+		w.notice.stayTo(now.Mono + spreadWait)
+	}
 	if d.viewed != nil && !d.viewed.Edition().Before(d.manifest.Edition()) {
 		return
 	}

@@ -118,7 +118,7 @@ func (w *Wards) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *mes
 	if i >= 0 {
 		d := w.state.Wards[i]
 		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.node.voice() != register.Votes || !from.IsFirst() && (!d.confirmed || !d.current)
-		if answer.joint = d.joint; ownMirror && d.Stamps[header].paired() {
+		if answer.joint, answer.closed = d.joint, d.closed(); ownMirror && d.Stamps[header].paired() {
 			answer.doubt = true // only the register gives it a lease
 		} else if ownMirror {
 			d.leases.add(lease{m.nonce, now})
@@ -163,6 +163,9 @@ func (w *Wards) hearTestimony(from wire.NodeID, m *message) {
 			d.Stamps[slot], w.dirty, w.change, w.nextLook = s, true, true, 0
 			d.joint = d.joint && slot != header
 		}
+	}
+	if m.closed {
+		w.suspectClosing(d)
 	}
 	if m.head != nil {
 		head, err := w.verify(d, owner, m.head)

@@ -209,6 +209,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	if watching {
 		w.watch(now)
 	}
+	w.mover.step(w, now)
 	w.stepPledge(now)
 	w.stepDrop(now)
 	w.stepOutdating(now)
@@ -216,7 +217,8 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.stepHomeLease(now)
 	if w.phase == checked {
 		w.wards.lookAtWards(now)
-		w.dueBy(w.wards.nextLook)
+		w.dueBy(min(w.wards.nextLook, w.wards.stepLifts(now)))
+		w.wards.change = w.wards.juror.look(now, w.cfg.View, w.roster) || w.wards.change
 	}
 	w.dueBy(w.wards.tendRegisters(now))
 	w.noteWarmUp(now)
@@ -292,13 +294,15 @@ func (w *Witness) saveState() error {
 func (w *Witness) RosterChanged() { w.cfg.Wake() }
 
 // Finish prepares for a clean stop. It reports whether planners could judge the node by its manifest once it has
-// stopped, and has the next Tick bring the witnesses up to date with that.
-func (w *Witness) Finish(now clock.Instant) (judged bool) {
+// stopped, and has the next Tick bring the witnesses up to date with that. It also gives notice, and reports whether the node is
+// still needed: as a witness, or to replace its own.
+func (w *Witness) Finish(now clock.Instant) (judged, needed bool) {
 	w.mu.Lock()
 	defer w.cfg.Wake()
 	defer w.mu.Unlock()
 	w.nextWatch = now.Mono
-	return w.Status().Answers && w.hasLease(now) && w.state.Own.p.Kind.KeepsToManifest()
+	serves := w.Status().Answers && w.hasLease(now)
+	return serves && w.state.Own.p.Kind.KeepsToManifest(), serves && (w.wards.giveNotice(now) || w.mover.moving(now))
 }
 
 // Claimed reports whether this process may have told a witness that it speaks for the node's key.
@@ -333,16 +337,17 @@ type Stats struct {
 	Addenda  uint64 // sent, to one witness each
 	Syncs    uint64 // of the log of other members' addenda
 	Merges   uint64 // wards brought up to date from their other witnesses
+	Lifts    uint64 // closings of wards that have returned
 	Resumes  uint64 // 1 once this process has resumed; see resume.go
 }
 
-type counters struct{ pledges, replaced, saves, forged, syncs, merges, resumes atomic.Uint64 }
+type counters struct{ pledges, replaced, saves, forged, syncs, merges, lifts, resumes atomic.Uint64 }
 
 // Stats returns the counters.
 func (w *Witness) Stats() Stats {
 	c, r := &w.counts, w.cfg.Register.Stats()
 	return Stats{
 		c.pledges.Load(), c.replaced.Load(), c.saves.Load(), c.forged.Load(),
-		r.Rounds, r.Appends, c.syncs.Load(), c.merges.Load(), c.resumes.Load(),
+		r.Rounds, r.Appends, c.syncs.Load(), c.merges.Load(), c.lifts.Load(), c.resumes.Load(),
 	}
 }

@@ -38,13 +38,18 @@ const (
 	partSpillFilter
 	partKeeping // see Keeping
 	partNotes
+	partAbsences // see pledge.Absences
 )
 
 // shapeOf returns the size of the items that a part is a list of, and how many it may have.
 func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 	switch tag {
-	case partPledge, partHeld:
+	case partPledge:
 		return 1, 32 << 10, true
+	case partHeld:
+		return 1, 32<<10 - pledge.MaxAbsences, true
+	case partAbsences:
+		return 1, pledge.MaxAbsences, true
 	case partCells:
 		return cells.Size, cells.MaxBase, true
 	case partLog:
@@ -128,14 +133,15 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	}
 	keeping := content{partKeeping, p.keeping.part()}
 	noted := content{partNotes, notes{meanSteps: p.outline.meanSteps, reach: p.reaching.next(p.incarnation, store, p.until)}.part()}
-	size := words.spill.size() + len(keeping.bytes) + len(noted.bytes)
+	absences := content{partAbsences, p.standing.Absences.Part()}
+	size := words.spill.size() + len(keeping.bytes) + len(noted.bytes) + len(absences.bytes)
 	for _, c := range contents {
 		size += len(c.bytes)
 	}
 	if h.Addendum == 0 || words.spill.size() == 0 || size > maxPartBytes {
-		return append(contents, keeping, noted)
+		return append(contents, keeping, noted, absences)
 	}
-	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter}, keeping, noted)
+	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter}, keeping, noted, absences)
 }
 
 // announcedLocked is called once a version has been signed.

@@ -87,7 +87,7 @@ func (m *Manifest) decode(prev *Manifest) error {
 	case m.wordVersion != summary.WordVersion:
 		m.gaps |= summary.Anything &^ summary.AnyPlace
 	}
-	for _, tag := range [...]wire.Tag{partPledge, partHeld} {
+	for _, tag := range [...]wire.Tag{partPledge, partHeld, partAbsences} {
 		if !m.samePart(prev, tag) && !m.decodePart(tag) {
 			return fmt.Errorf("part %d: %w", tag/wire.Field, wire.ErrMalformed)
 		}
@@ -113,6 +113,8 @@ func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {
 	case partHeld:
 		s := pledge.ReadStanding(&r)
 		m.Standing.Held, m.Standing.Site, m.Standing.Region = s.Held, s.Site, s.Region
+	case partAbsences:
+		m.Standing.Absences = pledge.ReadAbsences(&r)
 	}
 	return r.Done() == nil
 }

@@ -116,7 +116,7 @@ func (m *Manifest) samePart(other *Manifest, tag wire.Tag) bool {
 func (m *Manifest) SameButPledges(other *Manifest) bool {
 	differs := func(a, b *Manifest) bool {
 		return slices.ContainsFunc(a.parts, func(p part) bool {
-			return p.tag != partPledge && p.tag != partHeld && p.tag != partKeeping && p.tag != partNotes && !a.samePart(b, p.tag)
+			return p.tag != partPledge && p.tag != partHeld && p.tag != partKeeping && p.tag != partNotes && p.tag != partAbsences && !a.samePart(b, p.tag)
 		})
 	}
 	return m.RanWith() == other.RanWith() && m.signedGaps == other.signedGaps && m.signedLull == other.signedLull &&

@@ -306,7 +306,7 @@ func (p *Publisher) SetStanding(s pledge.Standing) {
 			return pledged
 		case s.ListsMoreThan(old): // the silent member's lease is running out
 			return urgent
-		case !slices.Equal(old.Held, s.Held) || old.Site != s.Site || old.Region != s.Region:
+		case !slices.Equal(old.Held, s.Held) || !old.Absences.Equal(s.Absences) || old.Site != s.Site || old.Region != s.Region:
 			return tidied
 		}
 		return current

@@ -67,6 +67,8 @@ type State struct {
 	Atlas manifest.Atlas
 	// Keepers follows the entries. It is replaced when any member's role changes.
 	Keepers *Keepers
+	// Carriers counts the entries whose manifests carry a closing.
+	Carriers int
 	// Outdated says that the node has stored a later roster, which it can use only after a restart.
 	Outdated bool
 	// EmptyAsOf has, for some members that were admitted without records, the latest moment at which each is known to have
@@ -77,15 +79,26 @@ type State struct {
 
 	floor, besideFloor time.Duration                 // see SetFloors
 	settled            atomic.Pointer[roster.Roster] // the last that was found settled
-	firsts             *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
+	draws              *sync.Map                     // what has been drawn from this roster, by NodeID or juryOf
 }
 
 // FirstWitnesses returns the witnesses that a member starts with. It calls find once for each roster.
 func (s *State) FirstWitnesses(id wire.NodeID, find func() []wire.NodeID) []wire.NodeID {
-	found, ok := s.firsts.Load(id)
+	return s.drawn(id, find)
+}
+
+type juryOf wire.NodeID
+
+// Jury does the same for a member's jury.
+func (s *State) Jury(id wire.NodeID, find func() []wire.NodeID) []wire.NodeID {
+	return s.drawn(juryOf(id), find)
+}
+
+func (s *State) drawn(key any, find func() []wire.NodeID) []wire.NodeID {
+	found, ok := s.draws.Load(key)
 	if !ok {
 		found = find()
-		s.firsts.Store(id, found)
+		s.draws.Store(key, found)
 	}
 	ids, _ := found.([]wire.NodeID)
 	return ids
@@ -99,9 +112,18 @@ func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 	}
 	s.Atlas.Draw(e.Manifest, m)
 	s.noteKeeping(e, m)
+	s.Carriers += carriers(m) - carriers(e.Manifest)
 	e.Manifest, e.Vouched = m, vouched
 	e.Records, e.RosterVersion, e.Seq, e.Version = m.Records, m.Roster, m.Seq, m.Version
 	e.Newest = max(e.Newest, m.Version)
+}
+
+// carriers returns what a manifest, which may be nil, adds to State.Carriers.
+func carriers(m *manifest.Manifest) int {
+	if m != nil && m.Standing.Absences.CarriesAny() {
+		return 1
+	}
+	return 0
 }
 
 // SetFloors notes what the time of day was at least, by other machines' clocks, when the monotonic one read zero. Echoes and EmptyAsOf age by it.
@@ -130,12 +152,14 @@ func (s *State) Dates(now clock.Instant) (others, beside int64) {
 func (s *State) SetRoster(r *roster.Roster) {
 	s.noteNewcomers(r)
 	entries := make([]Entry, r.Slots())
+	s.Carriers = 0
 	for _, m := range r.Members {
 		if int(m.ID) < len(s.Entries) {
 			entries[m.ID] = s.Entries[m.ID]
+			s.Carriers += carriers(entries[m.ID].Manifest)
 		}
 	}
-	s.Roster, s.Entries, s.Keepers, s.firsts = r, entries, findKeepers(r, entries), new(sync.Map)
+	s.Roster, s.Entries, s.Keepers, s.draws = r, entries, findKeepers(r, entries), new(sync.Map)
 }
 
 // Table guards a State. It is safe for concurrent use.

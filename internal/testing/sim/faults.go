@@ -294,7 +294,7 @@ func (f *faults) end() {
 		if n.Skew = 0; n.twin != nil {
 			n.twin.Kill()
 		}
-		if n.removed || n.process != nil && n.process.diskHurt {
+		if n.removed || n.process != nil && (n.process.diskHurt || n.process.leaving) {
 			n.Kill()
 		}
 		n.disk.setHook(nil)

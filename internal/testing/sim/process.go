@@ -90,6 +90,7 @@ type process struct {
 	started time.Duration
 	dead    bool
 	paused  bool
+	leaving bool // see Leave
 	muted   bool // all of its gossip is lost
 	unheard bool // all that it sends of its writes to its witnesses is lost
 	// resumedAt is when its last pause ended, and backlog what waits for the current one to.
@@ -221,6 +222,26 @@ func (n *Node) Stop() {
 		n.process.failed(err)
 	}
 	n.Kill()
+}
+
+// Leave is Stop as the program does it at a signal: it first runs on, for as long as it says that it is finishing.
+func (n *Node) Leave() {
+	const patience, poll = 10 * time.Second, 100 * time.Millisecond
+	p, w, began := n.process, n.world, n.world.now
+	if p == nil || p.Member == nil {
+		return
+	}
+	w.logf("%s is told to stop", n.Archive)
+	p.leaving = true
+	var step func()
+	step = func() {
+		if p.Finishing() && w.now < began+patience {
+			w.after(poll, p, step)
+		} else if !p.dead {
+			p.node.Stop()
+		}
+	}
+	w.after(0, p, step)
 }
 
 // Pause freezes the process. Its clocks run on, and messages pile up for it.

@@ -97,6 +97,7 @@ const (
 	night
 	upgrades
 	narrowly
+	absence
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
@@ -107,7 +108,8 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	if kind&narrowly != 0 {
 		followers = narrowCopyKeepers
 	}
-	kind &^= evening | alone | night | upgrades | narrowly
+	absent := kind&absence != 0
+	kind &^= evening | alone | night | upgrades | narrowly | absence
 	hides := kind == hiding || kind == following
 	var keepers []*copyKeeper
 	if kind == following {
@@ -128,6 +130,8 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 			members = 4 + int(seed/6%5)
 		case offices:
 			members = 4 + int(seed/6%7)
+		case absent:
+			members = 16 + int(seed/4%3)
 		case restarts:
 			members = []int{3, 3, 3, 4, 5}[seed/6%5]
 		}
@@ -176,6 +180,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	if restarts {
 		f.kinds = append(f.kinds, f.restartBesideAbsence, f.restartBesideAbsence, f.revertWithMemory)
 	}
+	if absent {
+		f.kinds = append(f.kinds, f.giveNotice)
+	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
 	}
@@ -204,6 +211,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	}
 	if offices {
 		w.prelude(f.passNight)
+	}
+	if absent {
+		w.prelude(f.outlastWitnesses)
 	}
 
 	c.eitherMachine = true

@@ -272,7 +272,7 @@ func (s *story) found(c command) {
 
 func (s *story) doAt(n *Node, c command) {
 	simple := map[string]func(){
-		"start": n.Start, "stop": n.Stop, "kill": n.Kill, "crash": n.Crash, "pause": n.Pause, "resume": n.Resume, "accept-loss": n.AcceptLoss,
+		"start": n.Start, "stop": n.Stop, "leave": n.Leave, "kill": n.Kill, "crash": n.Crash, "pause": n.Pause, "resume": n.Resume, "accept-loss": n.AcceptLoss,
 		"copy":       func() { s.copies[n] = n.Copy() },
 		"copy-files": func() { s.copies[n] = n.Copy().ByFiles() },
 		"rollback":   func() { n.Restore(s.copies[n], c.has("machine")) },

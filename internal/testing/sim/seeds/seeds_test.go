@@ -37,6 +37,8 @@ func TestUnpaired(t *testing.T) { playSeeds(t, sim.RunUnpaired) }
 
 func TestEvenings(t *testing.T) { playSeeds(t, sim.RunAfterEvening) }
 
+func TestAbsences(t *testing.T) { playSeeds(t, sim.RunAfterAbsence) }
+
 func TestAlone(t *testing.T) { playSeeds(t, sim.RunAlone) }
 
 func TestNights(t *testing.T) { playSeeds(t, sim.RunNights) }

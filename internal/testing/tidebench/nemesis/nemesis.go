@@ -31,6 +31,8 @@ type Config struct {
 	// Night has each round restart some members while others are off, and nothing else. The last PartTime nodes are always among those.
 	Night    bool
 	PartTime int
+	// Absences has each round keep some members away for minutes, while others go too, and nothing else.
+	Absences bool
 	// Upgrade, if set, is the program with which all nodes restart before the first round.
 	Upgrade string
 }
@@ -72,6 +74,8 @@ func Run(ctx context.Context, c *cluster.Temporary, config Config, log *history.
 		switch {
 		case config.TakeOver:
 			err = n.takeOverRound(ctx, dice, round)
+		case config.Absences:
+			err = n.absenceRound(ctx, dice)
 		case config.Night:
 			err = n.nightRound(ctx, dice, length)
 		default:

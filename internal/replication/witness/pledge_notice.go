@@ -1,0 +1,105 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/rules"
+	"tidewater/internal/summary/view"
+)
+
+// When witnesses give notice (ward_notice.go), and fewer would be left than a closing needs, their ward replaces them while they
+// still consent. So does a node that is stopping itself. Others may be stopping too, and a pending pledge cannot be withdrawn,
+// so it names only members that have just said that they stay.
+
+const (
+	// A node asks up to mostAsked members whether they stay. If under a third say so within surveyWait, all are taken to be stopping.
+	mostAsked, surveyWait = 24, 1500 * time.Millisecond
+	// moveWait is the longest that it asks its witnesses to stay, within their patience of 10 s.
+	moveWait = 8 * time.Second
+)
+
+// mover is an owner's state of that. It is zero unless a move is under way, or has been given up.
+type mover struct {
+	endsAt time.Duration
+	found  bool // enough members stay
+	// asked has the members of the last survey, and stays what each has answered.
+	asked   []wire.NodeID
+	askedAt time.Duration
+	stays   map[wire.NodeID]bool
+}
+
+// moving reports whether witnesses that have given notice are still needed.
+func (mv *mover) moving(now clock.Instant) bool { return now.Mono < mv.endsAt }
+
+func (mv *mover) hearEcho(from wire.NodeID, m *message) {
+	if slices.Contains(mv.asked, from) {
+		mv.stays[from] = !m.leaving && !m.unsure
+	}
+}
+
+// step sets the owner's successors once it has found enough that stay.
+func (mv *mover) step(w *Witness, now clock.Instant) {
+	defer func() { w.wards.setGeneral(mv.endsAt != 0 && !mv.found) }()
+	noticed := func(c *contact) bool { return c.last.leaving && now.Mono < c.heardAt+2*answerWait }
+	own := w.state.Own.p.Witnesses
+	if w.phase != checked || len(own) < pledge.MaxWitnesses || !placement.HasJuries(w.roster) ||
+		!w.wards.notice.given() && !slices.ContainsFunc(w.contacts, noticed) {
+		*mv = mover{}
+		return
+	}
+	var kept []wire.NodeID
+	w.cfg.View.Read(func(v *view.State) {
+		kept = slices.DeleteFunc(slices.Clone(own), func(id wire.NodeID) bool {
+			c := w.contact(id)
+			return c == nil || c.last.leaving || !v.Entry(id).Fresh(now) || w.cfg.Net.Path(id.FirstMachine()).State == wire.Down
+		})
+	})
+	if w.state.Pending.p == nil && len(kept) >= rules.ClosingQuorum {
+		*mv = mover{}
+		return
+	}
+	if mv.endsAt == 0 {
+		mv.endsAt, w.successors = now.Mono+moveWait, nil
+	}
+	if !mv.moving(now) || w.state.Pending.p != nil || w.successors != nil {
+		mv.asked = nil
+		return
+	}
+	mv.survey(w, now, kept)
+}
+
+func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
+	if mv.asked == nil {
+		w.cfg.View.Read(func(v *view.State) {
+			mv.asked = w.placer.Candidates(now, v, w.roster, w.origin(), w.state.Own.p.Witnesses)
+		})
+		mv.asked, mv.askedAt, mv.stays = mv.asked[:min(len(mv.asked), mostAsked)], now.Mono, map[wire.NodeID]bool{}
+		for _, id := range mv.asked {
+			w.question(id)
+		}
+	}
+	staying := slices.DeleteFunc(slices.Clone(mv.asked), func(id wire.NodeID) bool { return !mv.stays[id] })
+	need := max(len(mv.asked)/3, pledge.MaxWitnesses-len(kept))
+	unheard := 0
+	for _, id := range mv.asked {
+		if _, heard := mv.stays[id]; !heard && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
+			unheard++
+		}
+	}
+	switch {
+	case len(staying) >= need:
+		mv.found = true
+		w.cfg.View.Read(func(v *view.State) {
+			w.successors = new(w.placer.Among(now, v, w.roster, slices.Concat(kept, staying)))
+		})
+	case len(staying)+unheard < need || now.Mono >= mv.askedAt+surveyWait:
+		mv.endsAt = now.Mono
+	default:
+		w.dueBy(mv.askedAt + surveyWait)
+	}
+}
