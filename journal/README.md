@@ -142,6 +142,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [register](register.md) | One replicated log for a node and its mirror, so that either may lead |
 | [lost-site](lost-site.md) | What the loss of a site, or of power, costs searches, and how witnesses are spread |
 | [witnesses-at-night](witnesses-at-night.md) | Sets of witnesses that shrink, regions, and members that stay on |
+| [terms](terms.md) | Closings, juries and notice of a stop: ruling a member out after its witnesses have gone |
 | [resumes](resumes.md) | What a restart within one boot may skip, and why |
 | [part-time](part-time.md) | Members for which nobody waits, and the founder that was alone |
 | [sole-machine](sole-machine.md) | The register for an archive without a mirror, and what is left of the older protocol |

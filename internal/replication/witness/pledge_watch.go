@@ -76,7 +76,8 @@ func dwindling(now clock.Instant, v *view.State, net wire.Net, witnesses []wire.
 	const together = 3 * time.Minute
 	lately := 0
 	for i := range v.Entries {
-		if e := &v.Entries[i]; e.Manifest != nil && now.Age(e.Vouched) >= falterAfter && now.Age(e.Vouched) < together {
+		e := &v.Entries[i]
+		if age := now.Age(e.Vouched); e.Manifest != nil && age < together && (age >= falterAfter || net.Path(wire.NodeID(i).FirstMachine()).State == wire.Down) {
 			lately++
 		}
 	}
