@@ -1,6 +1,8 @@
 package photo
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"image"
 	"io"
@@ -52,6 +54,9 @@ func (f *frame) eighth() (image.Image, error) {
 		if in.count < in.padding {
 			return nil, io.ErrUnexpectedEOF
 		}
+	}
+	if !bytes.Contains(in.rest, []byte{0xff, endOfImage}) { // the zeros of a copy that was cut short pass for pixels
+		return nil, io.ErrUnexpectedEOF
 	}
 	shown := image.Rect(0, 0, (f.width+7)/8, (f.height+7)/8)
 	if len(f.components) == 1 {
@@ -113,7 +118,14 @@ type bits struct {
 	count, padding int
 }
 
+// fill is called with fewer than 32 bits, and leaves at least so many.
 func (b *bits) fill() {
+	if len(b.rest) >= 4 {
+		if next := binary.BigEndian.Uint32(b.rest); (^next-0x01010101)&next&0x80808080 == 0 { // no byte is 0xff
+			b.word, b.count, b.rest = b.word|uint64(next)<<(32-b.count), b.count+32, b.rest[4:]
+			return
+		}
+	}
 	for ; b.count <= 56; b.count += 8 {
 		switch {
 		case len(b.rest) > 0 && b.rest[0] != 0xff:

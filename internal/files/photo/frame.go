@@ -16,6 +16,7 @@ const (
 	huffmanTables    = 0xc4
 	firstRestart     = 0xd0
 	startOfImage     = 0xd8
+	endOfImage       = 0xd9
 	startOfScan      = 0xda
 	quantTables      = 0xdb
 	restartInterval  = 0xdd

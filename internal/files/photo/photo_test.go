@@ -102,11 +102,11 @@ func TestADamagedOrHugePictureIsOneFault(t *testing.T) {
 	dated := phototest.EXIF{Taken: noon}.In
 	small, wide := dated(phototest.Picture(64, 64, 1)), dated(phototest.Picture(2000, 32, 1))
 	lines, faults := read(t, Options{}, map[string][]byte{
-		"1.jpg": small[:len(small)-200], "2.JPG": wide[:len(wide)-200], "3.jpeg": []byte("text"), "4.jpg": nil,
+		"1.jpg": small[:len(small)-200], "2.JPG": wide[:len(wide)-200], "3.jpeg": []byte("text"), "4.jpg": append(slices.Clone(wide[:len(wide)/2]), make([]byte, 2*len(wide))...),
 		"5.jpg": resized(small, progressiveFrame, 65535), "6.jpg": resized(small, baselineFrame, 65535), "7.jpg": phototest.Picture(8, 8, 1),
 		"8/a.jpg": wide, "8/._a.jpg": nil, ".trash/b.jpg": nil, "notes.txt": nil,
 	})
-	for i, want := range []string{"damaged", "damaged", "not a JPEG", "not a JPEG", "65535 by 65535", "damaged", "--undated"} {
+	for i, want := range []string{"damaged", "damaged", "not a JPEG", "damaged", "65535 by 65535", "damaged", "--undated"} {
 		if err := faults[i+1]; err == nil || !strings.Contains(err.Error(), want) || gjson.Get(lines[i], "id").Str[0] != byte('1'+i) {
 			t.Errorf("line %d is %s with the fault %v; want %q", i+1, lines[i], err, want)
 		}
