@@ -81,7 +81,10 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [geometry](geometry.md) | One geometry, exact and planar |
 | [tokenizer](tokenizer.md) | The second tokenizer, and second readings |
 | [stems](stems.md) | Other forms of a word |
-| [finding](finding.md) | Snippets, the thesaurus, other languages, and how to build suggestions, places and pictures |
+| [finding](finding.md) | Snippets, the thesaurus and other languages |
+| [suggestions](suggestions.md) | Corrections come from a sample of archives, and then from those that the word filters choose |
+| [unplaced](unplaced.md) | Records with no position are counted by a second search, which the cells prune |
+| [photographs](photographs.md) | A thumbnail lives in its record, and a JPEG is read at an eighth of its size |
 | [filters](filters.md) | Property filters |
 | [aggregation](aggregation.md) | Counts by group |
 | [orders](orders.md) | Sorting by a property or by distance, and a property's figures for each group |

@@ -1,6 +1,6 @@
 # Finding all reports of a subject
 
-**Status: current. Suggestions, places and photographs are not built.**
+**Status: current.** [Suggestions](suggestions.md), [records with no position](unplaced.md) and [photographs](photographs.md) have entries of their own.
 
 **The problem.** "Complete" was true of the words that were typed. In a trial with captions in four languages, an English noun found 28% of the right ones, and a Czech noun 20% of the Czech ones.
 Only the map said why a record matched, by a tokenizer of its own that had fallen behind.
@@ -56,19 +56,3 @@ The 24 nouns of `unseen.csv` were measured once, after the last change. Each cel
 
 A Czech word has 24 forms on average and up to 44, and a pruner has 64 keys. Two nouns in two languages ruled out no archive. Past 48 words the pruner now takes the common start of forms that share four letters.
 Such a key has no times or places, so those searches outrank less. None of this was timed among 1,000 archives, or in a large one.
-
-## What remains
-
-None of these needs a new segment format, unless thumbnails do.
-
-**Suggestions.** A node that holds none of the records has only hashes of their words, so it needs a new ask, sent only to members that announce it. That is the one change of protocol left.
-- Ask three to five archives, chosen by the prefix key of the first four letters, and otherwise the largest. Each walks its dictionary with a Levenshtein automaton (`vellum` has one), and returns ten words with their counts.
-- A dictionary holds the words of hidden and deleted records. So an archive must confirm each candidate by a search as that reader, and count only what it finds.
-- Merge with the thesaurus's terms and the names of places, by distance and then by count. Without the new ask, the planner could test one-edit variants against its word filters, 64 at a time, and confirm the few that pass by ordinary searches. That works beside 0.5.0, and should be measured first.
-
-**Reports with no coordinates.** The importer can use `client.ReadPlaces` and `Named`. A footprint is stored with each row, so bound its vertices.
-The count is a second search with the area replaced by "has no footprint". `NOT intersects(world)` says that with no new kind of node; check that indexes and 0.5.0 agree with `Match` on it. It rules out nothing by place, so a flag in the manifest for "has unplaced records" is worth an optional field.
-
-**Photographs.** Keep the thumbnail in the record's body, as a `data:` address in `assets.thumbnail`, so that hiding, deletes, mirrors, backups and `forward` need nothing.
-Replies replace it by the address of `items/ID/thumbnail`, which is the read of one record. Owners should strip it before they send a page, or 1,000 hits weigh 20 MB; that is an optional field of an ask.
-Bodies of 20 KB that do not compress would share blocks with small ones, so the next segment format should keep large values apart. Read a JPEG's size before decoding it, and bound the pixels in flight.

@@ -10,7 +10,7 @@ import (
 )
 
 // The first coefficient of each block of 8 by 8 pixels is its mean. So a picture at an eighth of its size needs no
-// transform, and a 64th of the memory: the other coefficients are only stepped over. journal/finding.md has the gain.
+// transform, and a 64th of the memory: the other coefficients are only stepped over. journal/photographs.md has the gain.
 
 var subsamplings = map[[2]int]image.YCbCrSubsampleRatio{
 	{1, 1}: image.YCbCrSubsampleRatio444, {2, 1}: image.YCbCrSubsampleRatio422, {2, 2}: image.YCbCrSubsampleRatio420,

@@ -82,6 +82,14 @@ async function hold(page, glob) {
 /** @param {Page} page @param {Record<string, string>} fields */
 const open = (page, fields) => page.goto(`/map/#${new URLSearchParams(fields)}`);
 
+/** Gives a page's requests the longest deadline, so that a machine which stands still does not fail a test. @param {Page} page */
+const patiently = (page) =>
+  page.route(/\/(suggest\?|thumbnails\/|search$)/, (route) => {
+    const [url, body] = [new URL(route.request().url()), route.request().postDataJSON()];
+    if (!body) url.searchParams.set("deadline_ms", "10000");
+    return route.continue({ url: url.href, postData: body ? { ...body, deadline_ms: 10_000 } : undefined });
+  });
+
 const lacksOne = { status: "partial", missing: [{ archive: "a0005", reason: "timeout" }] };
 
 scenario("outranked archives are not shown as missing", async (page) => {
@@ -114,6 +122,7 @@ scenario("a thumbnail is shown in the list and in the gallery, and no other host
     assets: { thumbnail: { href } },
   }));
   await write(0, "POST", "bulk", lines.map((line) => JSON.stringify(line)).join("\n"));
+  await patiently(page);
   await open(page, { q: "snapshot" });
   await shows(page, "#tally", "1–2 of 2");
   await page.waitForFunction(() => document.querySelector("#records")?.querySelector("img")?.naturalWidth === 40);
@@ -128,6 +137,7 @@ scenario("a thumbnail is shown in the list and in the gallery, and no other host
 });
 
 scenario("words are completed as they are typed, and corrected after a search that finds nothing", async (page) => {
+  await patiently(page);
   await open(page, { q: "errosion bluff" });
   await shows(page, "#suggestions", "Did you mean");
   await page.getByRole("button", { name: "erosion bluff", exact: true }).click();
@@ -138,6 +148,7 @@ scenario("words are completed as they are typed, and corrected after a search th
 });
 
 scenario("a search of an area counts the matches that have no position, and can list them", async (page) => {
+  await patiently(page);
   await open(page, { q: "ledger", place: "Bahía Larga" });
   await shows(page, "#tally", "No records match");
   await shows(page, "#unplaced", "Left out for having no position: 1 record.");
