@@ -38,7 +38,6 @@ export interface Page {
   features: Item[];
   coverage: Coverage;
   numberMatched?: number;
-  numberUnplaced?: number;
   /** With synonyms: what was searched for each term that has any. */
   expanded?: Record<string, string[]>;
   /** Why the search was refused. */
@@ -221,7 +220,7 @@ async function read<T>(response: Response, init: RequestInit, parse: typeof JSON
   return body;
 }
 
-function post<T>(path: string, body: object, signal?: AbortSignal, parse = JSON.parse): Promise<T> {
+export function post<T>(path: string, body: object, signal?: AbortSignal, parse = JSON.parse): Promise<T> {
   const headers = { "Content-Type": "application/json" };
   return request(path, { method: "POST", headers, body: JSON.stringify(body), signal }, parse);
 }

@@ -84,7 +84,7 @@ const open = (page, fields) => page.goto(`/map/#${new URLSearchParams(fields)}`)
 
 /** Gives a page's requests the longest deadline, so that a machine which stands still does not fail a test. @param {Page} page */
 const patiently = (page) =>
-  page.route(/\/(suggest\?|thumbnails\/|search$)/, (route) => {
+  page.route(/\/(suggest\?|thumbnails\/|search$|aggregate\?)/, (route) => {
     const [url, body] = [new URL(route.request().url()), route.request().postDataJSON()];
     if (!body) url.searchParams.set("deadline_ms", "10000");
     return route.continue({ url: url.href, postData: body ? { ...body, deadline_ms: 10_000 } : undefined });
