@@ -49,7 +49,7 @@ The real head had 24. It now also opens slices on all its spare cores, and has f
 
 ## `warm`
 
-It passed once any planner had ruled an archive out for one word. That tests one slice of 32, and an owner gives proofs itself when its keepers cannot. It now tries 16 words at a time, and reads from every keeper what it still fetches.
+It passed once any planner had ruled an archive out for one word. That tests one slice of 32, at one keeper. It now tries 16 words at a time, and reads from every keeper what it still fetches.
 
 **The missing files of entries** were tried with real processes: 9 million records on four shelves, with two copies and a mirror, while all such files were removed six times during the fold.
 Without 866445c3 the shelves logged that error 7 times, and with it never. Both folds ended, in 44 and 36 s, with filters and right answers. So the error does not explain the six archives without filters at ten billion. Their load had not ended, which may.
@@ -84,4 +84,5 @@ Seven lost machines of 342 are 21 pairs, and up to 3% of all pairs shared some s
 
 - **An archive with a mirror and no shelves still loads as NDJSON.** A staged segment passes through memory three times, and a full one has 650 MB, so it needs a staging in parts. Only this benchmark offers segments, so no user would gain yet.
 - `tidewater import` already tried both machines of an archive, and sent less when one was away. Only the benchmark's loader gave up. It now tries both, and waits until a host is lost.
+- `import --bulk` is unchanged. On five quiet cores it takes 25 µs for a `field` record and 51 for an incident, in two runs each. The node's profile is flat, so the targets of 12 and 40 still need [a write as large as a segment](bulk-import.md#what-stands-in-the-way).
 - The machines with 4 and 8 cores are mostly idle in the load.

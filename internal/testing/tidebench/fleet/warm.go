@@ -82,7 +82,7 @@ func (m *machine) awaitFilters(ctx context.Context) error {
 			return replies > absentWords/2 && eligible[n.Archive] <= replies/4 || isLost(n) || slices.ContainsFunc(n.Shelves, isLost)
 		})
 		if m.update(func(own *report) { own.Unfiltered = left }); len(left) == 0 {
-			clock.Sleep(ctx, manifestTime) // an owner gives proofs itself, before its keepers know what they lack
+			clock.Sleep(ctx, manifestTime) // until every keeper knows what it lacks
 			break
 		}
 		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), nodes[left[0]].Archive))
