@@ -30,7 +30,7 @@ These are bytes a record, once four pieces of that archive are joined. Its ids a
 - **A task is one layer.** The head names a slice, a plan and the holders of the tier's segments. The shelf that gets the task asks each holder for that slice, joins the replies, and returns the layer as keepers are sent it.
   Nothing outlasts the reply, so a task that fails goes to another shelf, or names other copies.
 - **A plan is chosen from the first slice alone,** also by a shelf. The head only limits its depth to that of the tier below.
-- **The head hashes each layer itself,** on one core, and stores it. It signs nothing that it has not indexed. Shelves were already trusted for their entries, so no invariant changes.
+- **The head hashes each layer itself,** [on its spare cores](ready-for-sixty.md#the-fold-of-the-largest-archive), and stores it. It signs nothing that it has not indexed. Shelves were already trusted for their entries, so no invariant changes.
 - **Holders read slices from the file of entries** that a load leaves. One that has none derives the segment once, and writes it. The file goes when no fold holds the segment, since a node and its mirror may both be folding.
 - **The segments of a shelf go into one tier,** so that it sends each key once. Tiers are of equal size. The last used to be smaller, and so kept its run: 1.8 GB for one archive of 375 million.
 - **It yields.** All computing takes turns at the shelf's spare cores, which are half of them while it is searched.

@@ -43,7 +43,7 @@ Its head took 22 s for each of 11 tiers of 520 MB, where we had foreseen 4. [We 
 | Each opened by itself | 19 to 26 |
 | With the digests of the tier below kept, at 12 bytes a page | 105 to 124 |
 
-The real head had 24. It now also opens slices on all its spare cores, and has four tiers in flight for two. Neither was measured. Its network should then be the limit, at 5 s a tier.
+The real head had 24. It now also opens slices on all its spare cores, and has four tiers in flight for two. Neither was timed; four tiers were made so by real processes, with right answers and no race. Its network should then be the limit, at 5 s a tier.
 
 **Layers still spread only once the whole fold has ended.** A tier that no manifest lists cannot be fetched, and a stack without its top covers nothing. The largest archives are built in the first five minutes of sixteen, which hides their two to four.
 

@@ -27,6 +27,25 @@ func (c *Corpus) each(visit func(*Record)) {
 	}
 }
 
+func TestAFirstArchiveHasItsSizeAndTheOthersTheRest(t *testing.T) {
+	c, err := New(Spec{Archives: 9, Records: 1000, First: 900})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sum int64
+	for _, a := range c.Members {
+		sum += a.Size
+	}
+	if len(c.Members) != 9 || c.Members[0].Size != 900 || sum != 1000 {
+		t.Errorf("the first of %d has %d of %d", len(c.Members), c.Members[0].Size, sum)
+	}
+	for _, spec := range []Spec{{Archives: 9, Records: 1000, First: 993}, {Archives: 1, Records: 9, First: 9}, {Archives: 9, Records: 1000, First: -1}} {
+		if _, err := New(spec); err == nil {
+			t.Errorf("%+v was taken", spec)
+		}
+	}
+}
+
 func TestSizesAreSkewedAndAddUp(t *testing.T) {
 	c := mustNew(t, Spec{Name: Field, Seed: 1, Archives: 1000, Records: 1e9})
 	var sum, largest int64

@@ -18,7 +18,7 @@ import (
 )
 
 // pairRound is how often a machine sends a packet to each other one. Some networks forget a pair that is idle for 30 s.
-const pairRound = 10 * time.Second
+const pairRound = 15 * time.Second
 
 func (m *machine) warm(ctx context.Context, ready func(bool)) error {
 	if m.isDriver() {
