@@ -68,6 +68,8 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		leaves:   make([]envelope, leaves(uint32(docs))),
 		leaders:  newLeaderFinder(uint32(docs)),
 		ticks:    make([]byte, 0, leaves(uint32(docs))*tickBytes),
+		pins:     make([]byte, 0, leaves(uint32(docs))*pinBytes),
+		fine:     make([]byte, 0, leaves(uint32(docs))*leafDocs),
 		ids:      newTable(docs),
 		idFilter: emptyIDFilter(docs, idsPerBlock),
 	}

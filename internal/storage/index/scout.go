@@ -26,9 +26,12 @@ type scout struct {
 	phrase   bool
 	counting bool        // the search did, when it started
 	words    []scoutWord // the rarest first
+	credit   float64     // the likely matches that its next outing may have, if one was shortened
 	size     int         // of the next outing
 
 	docs   []uint32 // that are left of the last outing
+	from   uint32   // where that began
+	taken  int      // how many it began with
 	timed  bool     // they have been sifted by time
 	passed int      // how many of them the walk has passed
 	until  uint32   // the docs before it have been taken
@@ -85,7 +88,7 @@ func (k *scout) start(seg *reader, c *condition, listOf func(*condition) list) {
 	}
 	slices.SortStableFunc(k.words, func(a, b scoutWord) int { return cmp.Compare(a.docs, b.docs) })
 	k.words = k.words[:min(len(k.words), mostScoutedWords)]
-	k.seg, k.phrase, k.docs, k.passed, k.until = seg, c.op == opPhrase, k.docs[:0], 0, 0
+	k.seg, k.phrase, k.docs, k.passed, k.until, k.credit = seg, c.op == opPhrase, k.docs[:0], 0, 0, 0
 	for i := range k.windows {
 		k.windows[i].bytes, k.windows[i].positions = k.windows[i].bytes[:0], nil
 	}
@@ -133,8 +136,33 @@ func (s *searcher) outing(scouts []scout) {
 		each((*scout).wantBlocks)
 		each((*scout).siftByDocs)
 		each(s.siftByTime)
+		if from == 1 && !s.counting {
+			s.shorten(scouts)
+		}
 		each((*scout).wantPositions)
 		each((*scout).siftByPositions)
+	}
+}
+
+// shorten ends an outing for a page early if its first two words have proved to go together, as those of real phrases do.
+// The docs that have both beyond chance are then likely to match.
+func (s *searcher) shorten(scouts []scout) {
+	room := s.pageMatches()
+	for i := range scouts {
+		k := &scouts[i]
+		if k.credit > 0 {
+			room = k.credit
+		}
+		likely := float64(len(k.docs)) - 2*float64(k.taken)*float64(k.words[1].docs)/float64(k.seg.layout.Docs)
+		switch {
+		case room <= 0:
+			k.docs, k.until, k.size = k.docs[:0], k.from, leastScouted
+		case likely > 2*room:
+			k.until = (k.docs[int(float64(len(k.docs))*room/likely)]>>leafBits + 1) << leafBits
+			n, _ := slices.BinarySearch(k.docs, k.until)
+			k.docs, k.size, k.credit = k.docs[:n], max(2*k.taken*n/len(k.docs), leastScouted), 2*room
+		}
+		room -= max(likely, 0)
 	}
 }
 

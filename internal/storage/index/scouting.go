@@ -6,7 +6,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// scouting is the scouts of one searcher (scout.go). They go only while the cache is cold.
+// scouting is the scouts of one searcher (scout.go).
 type scouting struct {
 	// The first of all have been sent into segments that the search has yet to reach. The last is for any other.
 	all [warmParts + 1]scout
@@ -41,6 +41,9 @@ func (s *searcher) sizeFirstOuting(k *scout, matches float64) {
 	size := min(outingPages/k.pagesEach(), mostScouted)
 	if k.counting = s.counting; !s.counting {
 		size = min(size, matches/k.odds())
+	}
+	if !k.seg.pages.cold() { // further outings cost no wait
+		size = min(size, 4*leastScouted)
 	}
 	k.size = max(int(size), leastScouted)
 }
@@ -100,7 +103,8 @@ func (s *searcher) bindScout(d doubts) {
 			return
 		}
 	}
-	if !seg.pages.cold() || !seg.layout.nearLists {
+	// In memory it pays only for a long phrase, of whose candidates nearly none match.
+	if long := root.op == opPhrase && len(root.kids) > 2 && !ks.standsBy; !long && !seg.pages.cold() || !seg.layout.nearLists {
 		return
 	}
 	k := &ks.all[warmParts]
@@ -110,7 +114,7 @@ func (s *searcher) bindScout(d doubts) {
 			s.sizeFirstOuting(k, s.pageMatches())
 			k.wantRarest()
 		}
-	case !ks.standsBy && (s.counting && d&doubtTime == 0 || root.op == opPhrase):
+	case seg.pages.cold() && !ks.standsBy && (s.counting && d&doubtTime == 0 || root.op == opPhrase):
 		root.byRarity[0].cursor.hurry()
 		root.byRarity[1].cursor.hurry()
 	}
@@ -147,6 +151,7 @@ func (s *searcher) take(k *scout, from uint32) {
 			}
 		}
 	}
+	k.from, k.taken = from, len(k.docs)
 	s.poll.spend(len(k.docs) / 16)
 	k.size = max(min(2*k.size, int(min(outingPages/k.pagesEach(), mostScouted))), leastScouted)
 }
