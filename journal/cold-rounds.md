@@ -1,6 +1,6 @@
 # Fewer reads and rounds for a cold ask
 
-**Status: current.** It goes on from [page-cache](page-cache.md), with the same tool, shelf and seeds. Digests of the answers agreed in every comparison.
+**Status: current,** but for its scouts, which [near-lists](near-lists.md) replaced. It goes on from [page-cache](page-cache.md), with the same tool, shelf and seeds. Digests of the answers agreed in every comparison.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # From a cold start to useful, and who gets a machine's memory
 
-**Status: current.** It replaces the preload and the equal shares of [page-cache](page-cache.md).
+**Status: current,** but [near-lists](near-lists.md) changed which pages are expected, and how they are kept. It replaces the preload and the equal shares of [page-cache](page-cache.md).
 
 ## The problem
 

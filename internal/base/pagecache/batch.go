@@ -111,7 +111,7 @@ func (c *Cache) claim(all []wanted) (_ *batch, left int) {
 // widenLocked adds the expected pages on either side of one, within its aligned run and up to any that is held.
 func (b *batch) widenLocked(w wanted) {
 	add := func(page uint32) bool {
-		return int(page) < len(w.file.slots) && w.file.outlook.likelihoodOf(page) < Possible && b.addLocked(wanted{w.file, page})
+		return int(page) < len(w.file.slots) && w.file.outlook.likelihoodOf(page) < Possible && slot(w.file.slots[page].Load()).state() == absent && b.addLocked(wanted{w.file, page})
 	}
 	for page := w.page; page%expectedPages > 0 && add(page-1); page-- {
 	}
@@ -140,12 +140,7 @@ func (b *batch) addLocked(w wanted) bool {
 	if s.state() >= loading {
 		return false
 	}
-	to := smallQueue
-	if how := w.file.outlook.likelihoodOf(w.page); how < Possible {
-		to = certainQueue + queue(how)
-	} else if c.frames.remembers(s) {
-		to = mainQueue
-	}
+	to := c.frames.queueFor(w, s)
 	frame, ok := c.takeLocked()
 	if ok {
 		place.Store(uint64(newSlot(loading, frame, 0)))

@@ -345,8 +345,8 @@ func TestExpectedPagesDisplaceOthersWithinTheirQuotaAndOutlastThem(t *testing.T)
 		for range 6 {
 			scan(2000, 8000)
 		}
-		if certain, unused := heldOf(0, 10), heldOf(10, likely); certain != 10 || unused > likely/4 {
-			t.Errorf("in the end it holds %d certain pages, and %d likely ones that nobody used", certain, unused)
+		if unused := heldOf(0, likely); unused > likely/4 {
+			t.Errorf("in the end it holds %d pages that nobody used", unused)
 		}
 	}
 }

@@ -7,13 +7,14 @@ import "sync/atomic"
 // back soon after it was dropped goes straight there. So one search that reads thousands of pages displaces few others.
 //
 // A page that is expected (preload.go) joins the queue of its likelihood. Such pages may have most of the frames. Within that
-// quota a certain one stays, and the queue of the likely ones moves slowly, so they go only if searches have no use for them.
+// quota their queues move slowly, so they go only if searches have no use for them. Most of those come back as ordinary pages.
+// Beyond the quota the likely ones go first.
 
 const (
 	// smallShare is the part of the frames that the small queue has.
 	smallShare = 20
-	// likelyPace is about how many times as many pages as the cache holds are judged during one pass of the likely queue.
-	likelyPace = 8
+	// expectedPace is about how many times as many pages as the cache holds are judged during one pass of a queue of expected ones.
+	expectedPace = 8
 )
 
 // queue names a list of frames.
@@ -46,8 +47,8 @@ type frames struct {
 	ends        [givenBack]struct {
 		first, last uint32
 		len         int
+		owed        int // grows with each page that is judged, until it is the turn of this queue, if that is of expected pages
 	}
-	owed    int    // it grows with each page that is judged, until it is the turn of a likely one
 	entered uint32 // pages so far, which stamps their slots
 	dropped uint32 // from the small queue so far, which dates their ghosts
 }
@@ -128,6 +129,9 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 			fs.dropped++
 			at.Store(uint64(newSlot(ghost, 0, fs.dropped)))
 			return n, true
+		case from > mainQueue && fs.quotaLeft() > 0:
+			at.Store(uint64(newSlot(ghost, 0, fs.dropped-uint32(fs.size)))) // too old to be remembered
+			return n, true
 		default:
 			at.Store(uint64(absent))
 			return n, true
@@ -145,16 +149,30 @@ func (fs *frames) quotaLeft() int {
 func (fs *frames) nextQueue() queue {
 	small, main := fs.ends[smallQueue].len, fs.ends[mainQueue].len
 	full := fs.quotaLeft() < 0 || small+main == 0
-	switch fs.owed += fs.ends[likelyQueue].len; {
-	case fs.ends[likelyQueue].len > 0 && (full || fs.owed >= likelyPace*fs.limit):
-		fs.owed = 0
-		return likelyQueue
-	case full:
-		return certainQueue
-	case small > fs.size/smallShare || main == 0:
+	for _, q := range [...]queue{likelyQueue, certainQueue} {
+		if ends := &fs.ends[q]; ends.len > 0 {
+			if ends.owed += ends.len; full || ends.owed >= expectedPace*fs.limit {
+				ends.owed = 0
+				return q
+			}
+		}
+	}
+	if small > fs.size/smallShare || main == 0 {
 		return smallQueue
 	}
 	return mainQueue
+}
+
+// queueFor returns the queue that an absent page is to join.
+func (fs *frames) queueFor(w wanted, s slot) queue {
+	const secondChance = 16 // one in so many of the expected pages that went unused is expected again
+	switch how := w.file.outlook.likelihoodOf(w.page); {
+	case how < Possible && (s.state() != ghost || (fs.entered+w.page)%secondChance == 0):
+		return certainQueue + queue(how)
+	case fs.remembers(s):
+		return mainQueue
+	}
+	return smallQueue
 }
 
 // remembers reports whether a slot is the ghost of a page that left the small queue lately.

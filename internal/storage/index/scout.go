@@ -154,6 +154,9 @@ func (s *searcher) shorten(scouts []scout) {
 			room = k.credit
 		}
 		likely := float64(len(k.docs)) - 2*float64(k.taken)*float64(k.words[1].docs)/float64(k.seg.layout.Docs)
+		if 4*likely < float64(k.taken) { // as for any two words of one subject
+			likely = 0
+		}
 		switch {
 		case room <= 0:
 			k.docs, k.until, k.size = k.docs[:0], k.from, leastScouted
@@ -162,7 +165,7 @@ func (s *searcher) shorten(scouts []scout) {
 			n, _ := slices.BinarySearch(k.docs, k.until)
 			k.docs, k.size, k.credit = k.docs[:n], max(2*k.taken*n/len(k.docs), leastScouted), 2*room
 		}
-		room -= max(likely, 0)
+		room -= likely
 	}
 }
 

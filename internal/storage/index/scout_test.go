@@ -74,6 +74,9 @@ func TestScoutedPhrasesOfAnyLengthAgreeWithAScan(t *testing.T) {
 			for i := range words {
 				words[i] = string([]byte{'a' + byte(m.IntN(1<<m.IntN(5))), 'a' + byte(m.IntN(1+m.IntN(2)*25)), 'x'})
 			}
+			if m.IntN(70) == 0 { // these go together
+				words = append(words[:len(words)/2], "port", "of", []string{"call", "entry"}[m.IntN(2)])
+			}
 			title := strings.Replace(strings.Join(words, " "), " ", "'", max(m.IntN(16)-12, 0))
 			records, texts = append(records, must(record.Parse(fmt.Appendf(nil,
 				`{"type":"Feature","id":"r%d","geometry":null,"properties":{"datetime":"19%d-01-%02dT00:00:00Z","title":%q}}`,
@@ -81,9 +84,11 @@ func TestScoutedPhrasesOfAnyLengthAgreeWithAScan(t *testing.T) {
 		}
 		parts = append(parts, Part{Source: openOnDisk(t, a.write(records, nil))})
 	}
-	for range 150 {
+	for range 200 {
 		words := texts[m.IntN(len(texts))]
-		words = words[m.IntN(len(words)):]
+		if words = words[m.IntN(len(words)):]; m.IntN(4) == 0 {
+			words = []string{"port", "of", "call"}
+		}
 		words = words[:min(len(words), 2+m.IntN(1+m.IntN(10)))]
 		q := &query.Query{Op: query.Phrase, Words: words}
 		if len(words) == 1 || m.IntN(4) == 0 {
