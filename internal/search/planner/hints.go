@@ -67,6 +67,15 @@ func (p *prober) takeHints(q *inquiry) {
 	p.hinted += one(changed)
 }
 
+// unknown returns the open keys of which there is not even a hint.
+func (t *target) unknown() manifest.KeySet {
+	keys := t.judgement.Open
+	for _, h := range t.hints {
+		keys &^= 1 << h.Key
+	}
+	return keys
+}
+
 // doubted reports whether a target's hints say that a page with some floor does not need it, and no proof says so yet.
 func (p prospect) doubted(floor int64) bool {
 	return len(p.hints) > 0 && p.hope < p.bound && (p.hope < floor || p.hope == manifest.NoMatch)
@@ -91,7 +100,11 @@ func (a *asker) testDueHints(now time.Duration, floor int64) {
 		return
 	}
 	last := min(a.times.Ends-a.times.Round()-a.times.Slowest, a.screeningEnds()-2*together)
-	switch first := min(a.times.Ends-a.times.Slowest-tuned.SlowWork, last); {
+	first := min(a.times.Ends-a.times.Slowest-tuned.SlowWork, last)
+	if q := a.queue; !a.prices.Placed && q.taken+q.contenders(floor) <= tuned.FewPromising { // they will give no floor worth waiting for
+		first = 0
+	}
+	switch {
 	case a.hinted == 0:
 		a.testAt = never
 	case now >= last:
@@ -111,7 +124,7 @@ func (a *asker) testDueHints(now time.Duration, floor int64) {
 func (a *asker) spareable(yield func(*target) bool) {
 	floor := a.page.floor()
 	for _, e := range a.exchanges {
-		needed := len(e.hints) > 0 && e.judgement.Open&^e.hinted == 0 && !e.doubted(floor) && e.reason == "" && !e.silent
+		needed := len(e.hints) > 0 && e.unknown() == 0 && !e.doubted(floor) && e.reason == "" && !e.silent
 		if e.unheard(floor) && !needed && !yield(e.target) {
 			return
 		}

@@ -79,7 +79,7 @@ func (a *asker) likely(p prospect) bool {
 }
 
 func (a *asker) loose(p prospect) bool {
-	return !a.times.Tight || p.judgement.Open&^(a.prober.periods|p.hinted) != 0 && a.shape.Worded
+	return !a.times.Tight || p.unknown()&^a.prober.periods != 0 && a.shape.Worded
 }
 
 // testBounds takes a first reply. It is barren if none of its hits outranks even the targets that are two pages down the queue.

@@ -49,6 +49,8 @@ type Settings struct {
 	// A search with over HintedFrom targets gets hints before proofs. With fewer, the second round of probes costs more than it saves.
 	// In an area it gets them only of the HintedInArea with the best bounds.
 	HintedFrom, HintedInArea int
+	// With no area, hints are tested at once if they leave only FewPromising.
+	FewPromising int
 	// If its bounds are loose, and its first floor leaves WideShare of the targets that wait, those are all asked at once.
 	WideShare float64
 
@@ -99,7 +101,7 @@ var Tuned = Settings{
 	Leaders: 4, UsualLimit: 10, WordlessWave: 12, TightShare: 0.6, FloorFrom: 20, HungryGrowth: 3,
 	SlowWork: 450 * time.Millisecond, LargeRecords: 32e6, VastRecords: 384e6, LargeWait: 70 * time.Millisecond, ClaimWait: 250 * time.Microsecond,
 	FewUnready: 32, FarBehind: 8, BarrenReplies: 8,
-	HintedFrom: 128, HintedInArea: 96, WideShare: 0.9,
+	HintedFrom: 128, HintedInArea: 96, FewPromising: 64, WideShare: 0.9,
 	Narrow: 64, LaterBodies: 1024, HastyBodies: 4096,
 
 	AskCPU: 200 * time.Microsecond, ProbeCPU: 200 * time.Microsecond, ProofCPU: 12 * time.Microsecond, FarRisk: 600 * time.Microsecond,
