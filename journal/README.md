@@ -60,6 +60,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [outranking](outranking.md) | Asking in waves, and stopping when the page is proved |
 | [one-planner](one-planner.md) | Weighing CPU, bytes and round trips, and proving the silent |
+| [hints](hints.md) | Why wide searches were late at their true density; hints before proofs; large archives first; what a keeper reads |
 | [buying-less](buying-less.md) | Fewer blind asks across sites, and the floor before most proofs |
 | [weights-by-sample](weights-by-sample.md) | Whether relevance needs every archive's statistics |
 | [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |

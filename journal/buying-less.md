@@ -1,5 +1,7 @@
 # The planner buys less
 
+**Status:** current, but for change 3, which [hints](hints.md) replace.
+
 ## The problem
 
 At the brief's density an ask costs 1 to 4 ms and reads the disk, and one with no floor reads about three times as much. A proof costs 12 µs.

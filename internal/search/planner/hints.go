@@ -13,18 +13,20 @@ import (
 // until proofs have borne them out. So proofs are bought only where they spare an ask, and no ask waits for them.
 // Each target's hints are tested once and then forgotten, in time to ask it if they were false.
 
-// takesHints reports whether hints may stand for the first proofs about so many targets.
-func (j *job) takesHints(targets int) bool {
-	return targets > tuned.HintedFrom && j.Page.Order == query.Newest && !j.Page.Count && j.Page.Limit > 0 && j.Since == nil
+// takesHints reports whether hints may stand for the first proofs about so many targets. A count needs every proof that rules
+// one out. A keeper can pick those by itself, but for words that must meet, and in an area few need to.
+func (p *prober) takesHints(targets int) bool {
+	spares := !p.Page.Count || p.keys() > 1 && !p.prices.Placed
+	return spares && targets > tuned.HintedFrom && p.Page.Order == query.Newest && p.Page.Limit > 0
 }
 
-// hinting returns for which claims a hint will do. With one key and no area, manifests outrank so few that nearly every
-// proof of absence is needed.
+// hinting returns for which claims a hint will do. A count needs every proof of absence. So, nearly, does a search with
+// one key and no area, since manifests outrank few.
 func (p *prober) hinting() manifest.Hinting {
 	switch {
 	case !p.hints:
 		return manifest.NoHints
-	case p.keys() == 1 && !p.prices.Placed:
+	case (p.keys() == 1 || p.Page.Count) && !p.prices.Placed:
 		return manifest.HintsIfHeld
 	}
 	return manifest.OnlyHints
@@ -61,7 +63,9 @@ func (p *prober) takeHints(q *inquiry) {
 			t.hints = append(t.hints, manifest.Hint{Hint: c.Hint, Key: q.key})
 		}
 		if len(t.hints) > 0 && t.tests == 0 {
-			t.forecast, changed = p.pruner.Forecast(&t.judgement, t.hints), true
+			if t.forecast, changed = p.pruner.Forecast(&t.judgement, t.hints), true; p.Page.Count && t.forecast != manifest.NoMatch {
+				t.forecast = unbounded
+			}
 		}
 	}
 	p.hinted += one(changed)
@@ -78,7 +82,7 @@ func (t *target) unknown() manifest.KeySet {
 
 // doubted reports whether a target's hints say that a page with some floor does not need it, and no proof says so yet.
 func (p prospect) doubted(floor int64) bool {
-	return len(p.hints) > 0 && p.hope < p.bound && (p.hope < floor || p.hope == manifest.NoMatch)
+	return len(p.hints) > 0 && p.forecast < p.bound && (p.forecast < floor || p.forecast == manifest.NoMatch)
 }
 
 // promises reports whether a target may have a record for a page with some floor, by its proofs and its hints.
@@ -109,7 +113,7 @@ func (a *asker) testDueHints(now time.Duration, floor int64) {
 		a.testAt = never
 	case now >= last:
 		a.testAt = now + silenceGap // the floor may still rise over some that are late
-		a.testHints(now, floor, func(p prospect) bool { return p.hope < p.bound && !p.asked || p.doubted(floor) })
+		a.testHints(now, floor, func(p prospect) bool { return p.forecast < p.bound && !p.asked || p.doubted(floor) })
 	case now >= first:
 		a.testAt = last
 		a.testHints(now, floor, func(p prospect) bool {
@@ -136,6 +140,9 @@ func (a *asker) pruner() *manifest.Pruner { return a.prober.pruner }
 // testHints buys the proofs that the hints foretell, for the chosen among the targets that have not answered. The hints of
 // those for which none can be had are forgotten.
 func (a *asker) testHints(now time.Duration, floor int64, chosen func(prospect) bool) {
+	if a.Page.Count {
+		floor = noFloor
+	}
 	var tested []*target
 	under := floor
 	add := func(p prospect) {

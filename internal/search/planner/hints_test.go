@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,11 @@ func (w *world) withKeepers(t *testing.T, alter func(keeper int, r *ask.Reply), 
 			for _, area := range []bool{false, true} {
 				w.spread(3, trip)
 				r, _ := w.search(w.pageOf(text, area))
+				wantMissing(t, r, coverage.Complete)
+				check(text, r.Coverage)
+			}
+			if strings.Contains(text, "marsh") {
+				r, _ := w.search(w.request(text, 1)) // with a count
 				wantMissing(t, r, coverage.Complete)
 				check(text, r.Coverage)
 			}

@@ -56,8 +56,8 @@ func (s *screener) beginRound(now time.Duration) bool {
 	}
 	tries := 1
 	s.consider(tries, need)
-	s.prober.hints = !s.thorough && s.takesHints(left) && slices.ContainsFunc(s.prober.lots, func(l lot) bool { return !s.prober.isFar(now, l) })
-	if s.prober.hints && s.prober.keys() > 1 || s.prober.wantsSecondKey(now) {
+	s.prober.hints = !s.thorough && s.prober.takesHints(left) && slices.ContainsFunc(s.prober.lots, func(l lot) bool { return !s.prober.isFar(now, l) })
+	if s.prober.hints && s.prober.keys() > 1 && !s.Page.Count || s.prober.wantsSecondKey(now) {
 		tries = 2
 	}
 	if s.prober.hints && s.prices.Placed {
