@@ -31,7 +31,11 @@ The rules were chosen on seed 7411, and this is seed 9157, with queues. One sear
 
 | Before, **now** | Eligible | With a match | The limit | Asks | Probes | KB of proofs | Far asks leave: median, last; ms | Good, % |
 | --- | --: | --: | --: | --- | --- | --- | --- | --- |
-TABLE
+| `known` | 803 | 503 | 603 | 615, **624** | 5, **5** | 240, **61** | 136, 222; **53, 110** | 64, **90** |
+| `pair` | 1,000 | 227 | 522 | 673, **691** | 9, **23** | 733, **256** | 126, 191; **80, 168** | 69, **89** |
+| `place` | 1,000 | 547 | 260 | 553, **585** | 9, **24** | 703, **199** | 112, 196; **68, 172** | 83, **93** |
+| `quote` | 1,000 | 462 | 455 | 622, **629** | 9, **20** | 656, **174** | 118, 191; **80, 165** | 69, **84** |
+| All four | 965 | 460 | 408 | 600, **621** | 8, **20** | 619, **182** | 120, 199; **70, 159** | 74, **90** |
 
 - **There was one far round trip, and it left late.** With no lateness the median was 291 ms: a near round of proofs, and asks that left at 85 to 205 ms. The rest is the slowest of some hundred machines.
 - **Asks cannot fall much.** Most archives that are asked have a match. Only `place` is far over its limit, which takes the final floor, and so a second far trip.
@@ -100,7 +104,7 @@ We had meant to store each path's nodes together, since a cold proof reads ten p
 | A first wave of near members only | Its floor is poor. `place` asked 514 for 421, for 3 points |
 | All of a loose search due at 85 ms | `place` asked 553 for 435, for 2 points |
 | Large archives at once, and not after a near floor | 1,448 calls of shelves for 1,238 at 60 ms, and under a point |
-| One word's hints after the other's | 6% fewer claims, but 81% good for 87 with slow keepers |
+| One word's hints after the other's | 6% fewer claims, but 81.5% good for 86.5 with slow keepers |
 | A quicker second keeper | Not built. Keepers that never halt gain only 0.2 points of `field`. Having no machine that loses 55% gains 1.5 |
 
 ## What stands in the way
