@@ -55,7 +55,7 @@ func (m *machine) trial(ctx context.Context, s Step) error {
 		ended.Trial = &trial{t.Plan, t.Drivers, map[string]int32{}}
 		for i, h := range m.Hosts {
 			// A machine that fell silent too late to count as lost has spoiled searches all the same.
-			if heard := all[i].heard; !h.Driver && (slices.Contains(ended.Lost, h.Name) || time.Since(heard) > m.Patience/2) {
+			if heard := all[i].heard; !h.Driver && !m.isSpare(i) && (slices.Contains(ended.Lost, h.Name) || time.Since(heard) > m.Patience/2) {
 				ended.Trial.Lost[h.Name] = int32(max(heard.Sub(t.from()), 0) / time.Second)
 			}
 		}
