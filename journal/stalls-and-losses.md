@@ -7,6 +7,28 @@
 `tidebench simulate --links sites,noisy` shows the same once a machine's packets stall too, and not only its process. In a first form of that model, 126 of 260 machines found a limit to an uplink that has none, and each sent 27 trials a second, where the real ones sent 24.
 Links now count packets by purpose, and every report gives them for a search.
 
+## The ledger
+
+1,000 members on `sites,noisy`, each on a host of its own, with 3 million records and 2,000 searches a second with their writes. Each column is one run of 3 s. For the first, the changes below were switched off.
+
+| Packets for a search | Before | After |
+| --- | --: | --: |
+| Asks, and their replies | 15.1, 17.6 | 14.7, 17.9 |
+| Probes, and their proofs | 3.0, 30.6 | 3.1, 30.9 |
+| Retries and chases; parity | 5.9; 2.1 | 0.2; 0 |
+| Trials | 9.0 | **18.7,** nearly all for [idle paths](#idle-paths) |
+| Notices | 7.5 | 2.2 |
+| Gossip; layers | 14.7; 2.6 | 12.9; 2.6 |
+| Writes' witnesses, leases and releases | 9.3 | 9.3 |
+| TCP's own, and what it sent again | 19.9 | 13.7 |
+| **All** | **137** | **126** |
+| Machines with a false limit of the uplink | 322 | 0 |
+| Good | 97.35% | 97.56% |
+
+**The aim of half the packets is missed.** Without the pings of idle paths it would be about a fifth fewer. Those do what the benchmark did from outside, for 16 packets a search among 570 machines, which no report counts.
+At full size a search has more asks and proofs. [Shelves](#a-head-and-its-shelves) add 2.5 packets for each of perhaps 100 calls, and 4 for their surveys (est.). Wake-ups were counted only there, and the kernel's time not at all.
+What is left is nearly all messages that the planner, gossip and the witnesses ask for.
+
 ## Telling a stall from a loss
 
 A late reply's time does not say which it met. But datagrams are numbered, so a loss leaves a gap and a stall leaves none. Nothing new is sent.
@@ -48,7 +70,8 @@ The gauge does overshoot: a line of 30 Mbit/s is often taken for 45. A cut goes 
 ## Idle paths
 
 Only the benchmark kept the paths between hosts in use, with a packet to every host every 10 s. Between members that can be dialled, TCP's probe comes every 200 s.
-Among 250 hosts or more, a member now pings each host to which it has sent nothing for 20 s, so no way is idle for over 26. That is at most 23 packets a second among 570 hosts, and as many pongs, and none for a host that searches reach.
+Among 250 hosts or more, a member now pings each host to which it has sent nothing for 20 s, so no way is idle for over 26. That is at most 25 packets a second among 570 hosts, and as many pongs, and none for a host that searches reach.
+Searches reach fewer than we guessed: among 1,000 hosts it cost 18 packets a search, and among 570 should cost 10. Members of one host could share the work, and do not.
 Poor lines are spared, and so are members behind NAT, which probe every 25 s. A head surveys each shelf every second, so those paths were warm already.
 
 ## Trains of datagrams
