@@ -243,3 +243,9 @@ None of 1,747 checked answers was wrong, and the check took 200 s.
 - **A wide ask of this archive takes 200 ms with no distance at all,** where `subject` takes 40. It waits for the slowest of 110 shelves, each with its own rounds of reads. At 2,000 a second the machines read 2,000 times a second on average, and some 2,800 or more.
 - **The hosts' halts are short.** A real-time sleeper ran on each core for 100 s of the trials. The worst core lost half of its time, and woke over 5 ms late 983 times, over 20 ms 170 times, over 50 ms 21 times, and over 100 ms once. No other machine's halt reached 100 ms, and the median machine's longest was under 20.
   A model with long halts had matched the failure of ten billion, and had said that no planner could cure it. That was a wrong guess: late answers come from queues, on machines where every hand-off between threads pays a short halt.
+
+## Twenty-five billion: the question, written before the run
+
+Do the cures for ten billion hold on an alliance of the same shape as sixty billion: all 1,000 archives, no mirrors, one copy, three sites, busy planners, and as many records on each machine?
+They were each measured in a model or on one machine, which has no tunnel, no capped disk and no host that takes its time. Sixty billion can be run once, so what would spoil it should show here first.
+With half of the machines, 1,000 searches a second stand for its 2,000 at keepers and members, and 2,000 test the planners and each shelf. About 270 machines for 36 minutes take 330 core-hours.
