@@ -63,8 +63,17 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	}
 }
 
-// hearPostponed handles the tells that came while the process was unsure, once it no longer is.
+// hearPostponed handles the tells that came while the process was unsure, once it no longer is. It does the same for
+// appends that came too early, since the node could not list an owner that stopped before its next retry.
 func (w *Witness) hearPostponed(now clock.Instant) {
+	if early := w.wards.early; !w.overlaps(now) {
+		w.wards.early = nil
+		for _, in := range early {
+			w.hear(now, &in)
+		}
+	} else if len(early) > 0 && w.overlapEnds != 0 {
+		w.dueBy(w.overlapEnds)
+	}
 	if w.voice() == register.Unsure {
 		return
 	}

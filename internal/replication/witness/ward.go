@@ -112,8 +112,10 @@ type Wards struct {
 	reports   []envelope
 	// postponed holds each member's last tell, while the process is unsure.
 	postponed []received
-	juror     juror
-	notice    notice
+	// early holds each member's last append that came while the node's original could still be vouching.
+	early  []received
+	juror  juror
+	notice notice
 
 	openedAt, mergeFrom, nextLook time.Duration
 	strays                        bool // this start has dropped a ward that no member of its roster signed

@@ -303,7 +303,11 @@ func (w *Wards) signedBy(owner *roster.Member, m *manifest.Manifest) bool {
 // the sender's archive. Any member to which they are passed on does check.
 func (w *Wards) hearBare(now clock.Instant, in *received) {
 	m, stamps := in.register, readStamps(in.register.Stamps)
-	if m.Kind != register.Append || !in.sender.Machine.IsFirst() || w.node.outrunsOriginalsWrites(now, in.from, stamps[progress]) {
+	if m.Kind != register.Append || !in.sender.Machine.IsFirst() {
+		return
+	}
+	if w.node.outrunsOriginalsWrites(now, in.from, stamps[progress]) {
+		w.early = append(slices.DeleteFunc(w.early, func(old received) bool { return old.from == in.from }), *in)
 		return
 	}
 	told := message{kind: report, stamps: [slots]stamp{claim: stamps[claim]}, asker: m.Process, sent: m.Sent, knowsRegisters: in.kind != addendum || in.knowsRegisters}
