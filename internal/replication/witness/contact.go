@@ -129,7 +129,11 @@ func (w *Witness) sendTells(now clock.Instant) {
 				m.joint, m.closed = w.handsOver(), mayBeClosed(w, now)
 			}
 			w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, m.encode())
-			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)
+			most := longest
+			if c.shown != 0 && !w.Claimed() && !w.rivalled() { // it has answered, and the check waits for others
+				most = restMost
+			}
+			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), most)
 		}
 		w.dueBy(c.sentAt + c.wait)
 	}
