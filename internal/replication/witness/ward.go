@@ -112,7 +112,7 @@ type Wards struct {
 	reports   []envelope
 	// postponed holds each member's last tell, while the process is unsure.
 	postponed []received
-	// early holds each member's last append that came while the node's original could still be vouching.
+	// early holds one append of each member's that came while the node's original could still be vouching.
 	early  []received
 	juror  juror
 	notice notice

@@ -307,7 +307,11 @@ func (w *Wards) hearBare(now clock.Instant, in *received) {
 		return
 	}
 	if w.node.outrunsOriginalsWrites(now, in.from, stamps[progress]) {
-		w.early = append(slices.DeleteFunc(w.early, func(old received) bool { return old.from == in.from }), *in)
+		if i := slices.IndexFunc(w.early, func(old received) bool { return old.from == in.from }); i < 0 {
+			w.early = append(w.early, *in)
+		} else if old := w.early[i].register; m.Process != old.Process || len(m.Delta) >= len(old.Delta) { // a shorter one may need a base that is not here
+			w.early[i] = *in
+		}
 		return
 	}
 	told := message{kind: report, stamps: [slots]stamp{claim: stamps[claim]}, asker: m.Process, sent: m.Sent, knowsRegisters: in.kind != addendum || in.knowsRegisters}
