@@ -9,7 +9,7 @@ One absent archive that has lost three of its six witnesses may match anything, 
 
 `go test ./internal/testing/sim -run MeasureOff -v -off 10,20,30 -members N` has these. Each is one seed, with tiny archives and no load, 90 s after the last member went.
 A cell gives the percent of searches that were complete, for 10, 20 and 30% off. *Best* means that exactly those were complete which no absent archive matches.
-Writes are the percent of running archives that took one. A dash was not run.
+Writes are the percent of running archives that took one. A dash was not run. Crashes in turn among 1,000 did not finish in the time allowed.
 
 | How they go | Members | Complete, before | After | Writes, before | After |
 | --- | --- | --- | --- | --- | --- |
