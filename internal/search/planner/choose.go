@@ -9,12 +9,14 @@ import (
 	"tidewater/internal/transport/ask"
 )
 
-// If a member's pledge lets its copies answer, a request goes first to the nearest or least busy of its machines.
+// If a member's pledge lets its copies answer, a request goes first to the machine that is likely to answer soonest.
 const (
 	// Machines whose costs differ by less than about evenCost share the requests.
 	evenCost = 2 * time.Millisecond
 	// gradeCost is added for each grade by which a line is worse, since such a line loses more and has less room.
 	gradeCost = 10 * time.Millisecond
+	// The slowest asks of a machine, which decide whether a search is in time, take about slowWeight times as long as its usual ones.
+	slowWeight = 2
 	// A machine that gets hotRate asks a second or more is relieved: for each hundredth by which its share of its own and the
 	// next best machine's asks is above a half, reliefGain searches in a hundred ask that one, however far it is.
 	hotRate, reliefGain = 50, 3
@@ -60,7 +62,7 @@ func (cs *calls) option(now time.Duration, id wire.MachineID, silent bool) optio
 // that one which is expected to reply is always preferred.
 func (r route) cost(now time.Duration, silent bool) time.Duration {
 	const unlikely = ask.MaxDeadline
-	cost := r.delay(now) + time.Duration(r.Grade())*gradeCost
+	cost := max(r.delay(now), r.RTT+slowWeight*r.slowAt(now)) + time.Duration(r.Grade())*gradeCost
 	switch {
 	case r.State == wire.Down:
 		return cost + 3*unlikely

@@ -71,12 +71,12 @@ func (cs *calls) appendSpares(dst []wire.MachineID, c *call) []wire.MachineID {
 func (cs *calls) planHedge(now time.Duration, c *call) {
 	spares := cs.appendSpares(make([]wire.MachineID, 0, wire.MaxMachines), c)
 	c.spare = len(spares) > 0
-	r := cs.routeTo(c.to)
+	r, ends := cs.routeTo(c.to), cs.job.ends
 	for _, id := range spares {
-		if other := cs.cfg.Net.Path(id); other.State != wire.Down {
+		if other := cs.routeTo(id); other.State != wire.Down {
 			c.hedgeAt, c.hedgeBy = now+r.overdueAfter(now)+6*cs.job.lag, now+cs.job.Deadline/3
 			// The last chance of a distant machine may come before the first is overdue.
-			if last := cs.job.deadline - other.RTT - tuned.LastSlack; other.RTT > tuned.CheapTrip && now+tuned.PastBurst < last+tuned.HedgeSlack {
+			if last := ends - other.RTT - other.slowAt(now) - tuned.LastSlack; other.RTT > tuned.CheapTrip && now+tuned.PastBurst < last+tuned.HedgeSlack {
 				c.hedgeBy = min(c.hedgeBy, max(last, now+tuned.PastBurst))
 				c.hedgeAt = min(c.hedgeAt, max(last, now+tuned.PastBurst))
 			}

@@ -83,6 +83,26 @@ func TestMachinesThatCostTheSameShareTheAsks(t *testing.T) {
 	}
 }
 
+func TestAMachineThatAnswersSlowlyIsPassedOverForADistantOneUntilItMayHaveRecovered(t *testing.T) {
+	w, all := copiedWorld(t, 2)
+	all[0].link.RTT, all[0].delay, all[1].link.RTT = ms, 400*ms, 140*ms
+	for range 20 {
+		w.search(w.request("kelp", 10))
+	}
+	if all[0].asks > 2 {
+		t.Errorf("it was asked %d times", all[0].asks)
+	}
+	all[0].delay, all[0].asks, all[1].asks = 0, 0, 0
+	w.now = w.now.Add(2 * time.Minute)
+	w.publish()
+	for range 20 {
+		w.search(w.request("kelp", 10))
+	}
+	if all[1].asks > 0 {
+		t.Errorf("the distant one was still asked %d times", all[1].asks)
+	}
+}
+
 // BenchmarkSearch asks 100 members that have no hits, so nearly all of its work is the planner's.
 func BenchmarkSearch(b *testing.B) {
 	for _, copied := range []bool{false, true} {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	drift = 500
 )
 
-// peer is what past requests have shown of one machine. Each reply from it resets every field but quickest.
+// peer is what past requests have shown of one machine. Each reply from it resets every field but the last three.
 type peer struct {
 	heardAt time.Duration // of the last reply; zero for none
 	load    time.Duration // the wait in its queue, as it last reported
@@ -34,6 +35,8 @@ type peer struct {
 	recalls bool          // as the last reply said
 	// quickest is the least that this clock has been ahead of a reply's date as it was read. Zero stands for none.
 	quickest time.Duration
+	// slow is how long beyond its round trip it has lately taken over asks, for any reason, as it stood at timedAt.
+	slow, timedAt time.Duration
 }
 
 func (p peer) loadAt(now time.Duration) time.Duration {
@@ -41,6 +44,11 @@ func (p peer) loadAt(now time.Duration) time.Duration {
 		return 0
 	}
 	return p.load
+}
+
+// slowAt fades, so that a machine which is passed over gets another try.
+func (p peer) slowAt(now time.Duration) time.Duration {
+	return time.Duration(float64(p.slow) * math.Exp(-float64(max(now-p.timedAt, 0))/float64(heardMemory)))
 }
 
 func (p peer) rateAt(now time.Duration) float64 {
@@ -92,8 +100,21 @@ func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply) (
 		}
 		transit = ahead - quickest
 	}
-	*p = peer{quickest: quickest, heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK, recalls: reply.Recalls}
+	*p = peer{quickest: quickest, slow: p.slow, timedAt: p.timedAt, heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK, recalls: reply.Recalls}
 	return transit, known
+}
+
+// timed notes how long beyond its round trip a machine has taken over an ask, or has at least taken if it has yet to answer.
+// One slow reply says more than one quick one, since a starved machine has many of both.
+func (ps *peers) timed(id wire.MachineID, now, took time.Duration, answered bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.at(id)
+	if p.slow, p.timedAt = p.slowAt(now), now; took > p.slow {
+		p.slow += (took - p.slow) / 2
+	} else if answered {
+		p.slow += (max(took, 0) - p.slow) / 8
+	}
 }
 
 // asking notes a request to a peer.

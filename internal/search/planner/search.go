@@ -69,7 +69,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	}
 	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page).For(req.Reader(), today), scratch: scratches.Get().(*scratch), due: never}
 	s.job = job{
-		Request: req, encoded: req.Query.AppendPacked(s.scratch.encoded), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
+		Request: req, encoded: req.Query.AppendPacked(s.scratch.encoded), start: now, deadline: now.Mono + req.Deadline, ends: now.Mono + req.Deadline, lag: p.cfg.Lag(),
 		self: p.cfg.Self.Member(), net: &s.calls, shape: shapeOf(&req), prober: &s.scratch.prober,
 		ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}

@@ -45,12 +45,13 @@ type collector interface {
 }
 
 // job is what all stages of one search share: the request, its times, and the means to reach other members. After
-// Planner.Start only Page.Weights changes, when the weigher is done.
+// Planner.Start only ends changes, and Page.Weights when the weigher is done.
 type job struct {
 	Request
 	encoded  []byte // the query, with packed outlines
 	start    clock.Instant
 	deadline time.Duration
+	ends     time.Duration // when its stage last meant to stop waiting
 	lag      time.Duration // how long messages waited to be read at the start
 	self     wire.NodeID
 	roster   *roster.Roster
@@ -89,6 +90,7 @@ func (j *job) schedule(now time.Duration) pacing.Schedule {
 // wait for a CPU. It returns that end.
 func (j *job) hasten(now time.Duration, s *pacing.Schedule) time.Duration {
 	s.Ends = min(s.Ends, j.deadline-min(j.Deadline/32, 15*time.Millisecond)-min(j.margin(now), j.mostMargin()))
+	j.ends = s.Ends
 	return s.Ends
 }
 
