@@ -198,7 +198,9 @@ func (a *Answerer) Serve() (more bool) {
 		return a.lendAHand()
 	}
 	if !j.Work.Op.ForKeeper() && a.cfg.Store != nil && len(a.cfg.Store.Shelved().Shelves) > 0 {
-		return a.serveApart(j, start)
+		more = a.serveApart(j, start)
+		a.cfg.Admission.Worked(start, a.cfg.Clock().Mono)
+		return more
 	}
 	again := a.serve(j, start, nil)
 	end := a.cfg.Clock().Mono

@@ -58,6 +58,7 @@ type Controller struct {
 	// free is when the lasting part was last zero, and wrote is when a write was last admitted.
 	free, wrote time.Duration
 	held        int // writes that wait for another try
+	asksOwed    int // for the writes that were let in on their last funds
 	// loanEnds is until when the node counts as starved for a write of many turns.
 	loanEnds time.Duration
 	// writeEnds is when the last write of over a turn would be done, if it had a core to itself.

@@ -17,6 +17,7 @@ const (
 func (c *Controller) Worked(from, to time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.asksOwed = max(c.asksOwed-1, 0)
 	c.work.add(to, workMemory, (to - from + overhead).Seconds())
 }
 

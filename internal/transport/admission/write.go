@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// RetryAfter is how often a write that is held tries again. A small one is held only in the first holdTime of an
@@ -19,6 +16,9 @@ const (
 	// A small write that can be held no longer has lastFunds, which outbid all but the cheapest searches. Its patience
 	// is then lastPatience times as long.
 	lastFunds, lastPatience = 16, 4
+	// A node lets in one write on those funds for each asksAWrite asks that it answers, and may be mostAhead writes ahead. So such
+	// writes take about as much CPU as the searches at most, and a flood of them yields like dear searches.
+	asksAWrite, mostAhead = 10, 8
 	// turnBytes is about how much of a write is stored in one turn on a core.
 	turnBytes = 4 << 10
 )
@@ -46,9 +46,7 @@ func NewWrite(arrived time.Duration, bytes int64, draw float64) *Write {
 	if load {
 		size, patience, work = 1+loadBytes/requestBytes, Target, 0
 	}
-	// Past its funds, a write's chance falls with the square of the price's factor, so that a flood of them leaves the cores to cheap searches.
-	last := ticketOf(lastFunds*math.Sqrt(1-draw), draw).Bid(size)
-	return &Write{bid: ticketOf(1, draw).Bid(2 * size), last: last, load: load, work: work, patience: patience, due: arrived}
+	return &Write{bid: ticketOf(1, draw).Bid(2 * size), last: ticketOf(lastFunds, draw).Bid(size), load: load, work: work, patience: patience, due: arrived}
 }
 
 // Verdict is the outcome of a try.
@@ -63,7 +61,7 @@ const (
 
 // Try decides what becomes of a write. It is held while its bid is below the price, or it would lengthen a long queue in which
 // searches or asks wait. Its own wait shows that queue, since a node may get many more writes than asks.
-// A small write that can be held no longer is refused only after the dear searches. But refusing those would not relieve
+// A small write that can be held no longer is refused only after the dear searches, unless it is one of a flood. But refusing those would not relieve
 // witnesses that are further behind than the alliance's price explains.
 // Writes never raise a price, so a node that only takes writes refuses none.
 func (c *Controller) Try(now time.Duration, w *Write) Verdict {
@@ -89,6 +87,11 @@ func (c *Controller) Try(now time.Duration, w *Write) Verdict {
 	case w.load:
 	case !w.last.Meets(max(beyondGrace(c.price), own)), !w.bid.Meets(relief - c.price), inTheWay && now-w.due > lastPatience*w.patience:
 		return Refused
+	case !w.bid.Meets(max(beyondGrace(c.price), own)):
+		if c.asksOwed > (mostAhead-1)*asksAWrite {
+			return Refused
+		}
+		c.asksOwed += asksAWrite
 	}
 	if c.wrote = now; w.work > kernelTurn {
 		c.writeEnds = now + w.work

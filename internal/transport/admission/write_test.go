@@ -35,3 +35,22 @@ func TestABurstHoldsWritesAndRefusesNoSearch(t *testing.T) {
 		t.Errorf("a write's verdicts are %d and %d", during, after)
 	}
 }
+
+func TestSmallWritesOutbidSearchesOnlyInProportionToTheAsksThatAreAnswered(t *testing.T) {
+	const now, writes = time.Hour, 200
+	for asks, want := range map[int]int{0: mostAhead, 2: mostAhead + (writes-1)/5, asksAWrite: writes} {
+		c, admitted := New(0, func() int { return 120 }), 0
+		c.price, c.lasting, c.stepped = grace+2, grace+2, now
+		for range writes {
+			if c.Try(now, NewWrite(now, 400, 0)) == Admitted {
+				admitted++
+			}
+			for range asks {
+				c.Worked(now, now)
+			}
+		}
+		if admitted != want {
+			t.Errorf("with %d asks for each write, %d are admitted", asks, admitted)
+		}
+	}
+}
