@@ -224,10 +224,11 @@ func (c *Controller) AskTooLate(now, waited, budget time.Duration) bool {
 // the cores are short, the kernel makes a process that has just worked wait for many times the mean lag.
 // Even one with no lag of its own may have to sit out sitOut rounds of the others, after one large write.
 // The means say little of the longest wait, so the margin also has room for twice the longest of late.
-// A node that merely stalls goes by that alone, less the leeway that a reply has past its deadline.
+// A node that merely stalls goes by that alone, less the leeway that a reply has past its deadline. So does a busy
+// planner among distant members: its many searches show each long wait, and a larger margin would fail them all.
 func (c *Controller) Margin(now, lag time.Duration) time.Duration {
 	const calm, priced, sitOut, leeway = 3, 12, 60, 100 * time.Millisecond
-	if c.MerelyStalls(now) {
+	if c.MerelyStalls(now) || c.Distant(now) && c.plansMuch(now) {
 		return max(2*c.longest.at(now)-leeway, 0)
 	}
 	c.mu.Lock()

@@ -63,3 +63,10 @@ func (c *Controller) EntryPrice(now time.Duration) Price {
 	}
 	return clamp(ownGain * Price(math.Log(e.caused.rate(now, backlogMemory)/e.allowance)))
 }
+
+// plansMuch reports whether the node's own searches are a load that the price of entry can relieve, and the alliance has no price for them.
+func (c *Controller) plansMuch(now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.price <= grace && c.entry.caused.rate(now, backlogMemory) >= 3*leastAllowance
+}
