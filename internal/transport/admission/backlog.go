@@ -43,10 +43,14 @@ type backlog struct {
 
 func (b *backlog) share(now time.Duration) float64 { return b.rate(now, backlogMemory) }
 
-// waitedLocked notes a wait that has just ended, as far as no other has covered its time. A wait that most members have
+// waitedLocked notes a wait that has just ended, as far as no other has covered its time. A wait that most near members have
 // too is left to the alliance's price. One pause, however long, does not fill the share.
 func (c *Controller) waitedLocked(now, wait time.Duration) {
-	if b := &c.backlog; wait <= min(max(brief, 2*c.median), ownTarget) {
+	least := brief
+	if !c.distance.distant.Load() {
+		least = min(max(brief, 2*c.median), ownTarget)
+	}
+	if b := &c.backlog; wait <= least {
 		b.cleared = true
 	} else if now > b.noted {
 		fresh := min(wait, now-b.noted, stillness)

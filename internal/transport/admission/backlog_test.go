@@ -60,16 +60,28 @@ func TestANodeThatIsHalfIdleBetweenItsStallsRefusesNoAsk(t *testing.T) {
 	}
 }
 
-func TestAmongDistantMembersOnlyALastingBacklogIsReportedAndEndsSearchesEarly(t *testing.T) {
+func TestAmongDistantMembersAShortMedianLagHasNoPriceThoughSomeStarve(t *testing.T) {
+	for lag, priced := range map[time.Duration]bool{8 * ms: false, 15 * ms: true} {
+		b := newBench(1000)
+		b.FollowDistance(func(wire.NodeID) time.Duration { return 80 * ms })
+		b.Distant(b.now)
+		if price := b.hear(4, Report{Lag: 100 * ms}, Report{Lag: lag}, 5*time.Second); price > 0 != priced {
+			t.Errorf("at a median of %v, the price is %.1f", lag, price)
+		}
+	}
+}
+
+func TestAmongDistantMembersOnlyALastingBacklogIsReportedInFullAndEndsSearchesEarly(t *testing.T) {
 	for trip, distant := range map[time.Duration]bool{ms: false, 80 * ms: true} {
 		b := newBench(999)
+		b.others = 7
 		b.FollowDistance(func(id wire.NodeID) time.Duration { return max(time.Duration(id%3)*trip, ms) })
 		b.SearchWaited(b.now, 0, 0)
-		b.SearchWaited(b.now, 50*ms, 50*ms)
-		if lag, margin := b.Report(b.now).Lag, b.Margin(b.now, 50*ms); lag == 0 != distant || margin == 0 != distant {
+		b.feed(50*ms, ms, 100*ms)
+		if lag, margin := b.Report(b.now).Lag, b.Margin(b.now, 50*ms); lag == 2*distantTarget != distant || margin == 0 != distant {
 			t.Errorf("at %v, a stall gives a lag of %v and a margin of %v", trip, lag, margin)
 		}
-		if b.feed(50*ms, ms, 2*time.Second); b.Report(b.now).Lag == 0 || b.Margin(b.now, 50*ms) < 150*ms {
+		if b.feed(50*ms, ms, 2*time.Second); b.Report(b.now).Lag != 50*ms || b.Margin(b.now, 50*ms) < 150*ms {
 			t.Errorf("at %v, a lasting backlog does not count", trip)
 		}
 	}

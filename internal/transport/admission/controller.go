@@ -125,8 +125,10 @@ func (c *Controller) Report(now time.Duration) Report {
 
 func (c *Controller) reportLocked(now time.Duration) Report {
 	r := Report{Lasting: uint8(math.Round(float64(beyondGrace(c.lasting)) * stepsInUnit))}
-	if now-c.all.noted <= stillness && !c.merelyStallsLocked(now) {
-		r.Lag = c.lag
+	if now-c.all.noted <= stillness {
+		if r.Lag = c.lag; c.lasting == 0 && c.merelyStallsLocked(now) {
+			r.Lag = min(r.Lag, 2*distantTarget)
+		}
 	}
 	return r
 }
@@ -155,6 +157,9 @@ func (c *Controller) stepLocked(now time.Duration) {
 	typical, high, heard := c.panel.median(now, c.reportLocked(now))
 	target := time.Duration(float64(Target) * math.Sqrt(smallAlliance/float64(max(c.members(), smallAlliance))))
 	delay, least, starves := min(typical.Lag, maxWait), leastTarget, high > max(starving, 2*typical.Lag)
+	if c.distance.distant.Load() {
+		target, starves = max(target, distantTarget), starves && typical.Lag > distantTarget
+	}
 	if !heard { // a node that hears nobody knows only its own waits, which may be those of a slow machine
 		if delay = c.mean; now-c.searches.noted > stillness {
 			delay = 0

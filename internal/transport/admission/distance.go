@@ -9,10 +9,16 @@ import (
 
 // Near members may share their cores, so that even a short lag at most of them shows that the busiest starve. And a search
 // among them fits in a third of its deadline, so caution costs little. Neither holds among distant members. There the waits
-// of a node that keeps up are its machine's own affair: it reports no lag, and its searches use nearly all of their time.
+// of a node that is seldom behind are its machine's own affair, and its searches use nearly all of their time. Until the
+// alliance has a lasting price it reports at most twice the target, since the last replies of a wide search, which fill
+// the panel, are those of the machines that have just stalled.
 const (
 	// The members are distant if the round trip is over distantTrip to a third of a sample of so many.
 	distantTrip, distanceSample = 60 * time.Millisecond, 24
+	// A node merely stalls while it is behind for less than stallShare of its time. Most are for more well before all are full.
+	stallShare = 0.5
+	// distantTarget is the least target of the median lag. It is not lowered for starving members until the median has reached it.
+	distantTarget = 10 * time.Millisecond
 )
 
 // distance is what was last found of that.
@@ -43,7 +49,7 @@ func (c *Controller) Distant(now time.Duration) bool {
 	return d.distant.Load()
 }
 
-// MerelyStalls reports whether the members are distant, and this node keeps up and is not at the start of an overload.
+// MerelyStalls reports whether the members are distant, and this node is seldom behind and is not at the start of an overload.
 func (c *Controller) MerelyStalls(now time.Duration) bool {
 	if !c.Distant(now) || !c.KeepsUp(now) {
 		return false
@@ -53,8 +59,7 @@ func (c *Controller) MerelyStalls(now time.Duration) bool {
 	return c.merelyStallsLocked(now)
 }
 
-// merelyStallsLocked leaves the alliance's price out, or the lags that it brought to light would keep it up.
 func (c *Controller) merelyStallsLocked(now time.Duration) bool {
 	stands := c.all.wait > ownTarget && c.all.noted-c.all.began > 2*waitMemory && now-c.all.noted <= stillness
-	return c.distance.distant.Load() && c.backlog.share(now) < fullFrom && !stands
+	return c.distance.distant.Load() && c.backlog.share(now) < stallShare && !stands
 }
