@@ -1,6 +1,6 @@
 # Who yields in an overload, and the rate of 1,000 nodes
 
-**Status: current.** It changes the rule for writes in [swing](swing.md#every-rule-and-threshold-as-built).
+**Status: current,** but for [the cap](busy-planners.md#small-writes) that replaced the steeper shedding. It changes the rule for writes in [swing](swing.md#every-rule-and-threshold-as-built).
 
 The aim was twice the rate of 0.5.0 on `holdout`. **It is missed: 1.19 times.** So are the aims for the first trial, a small write's CPU, and searches beside loads.
 
