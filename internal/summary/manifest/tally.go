@@ -11,8 +11,8 @@ import (
 	"tidewater/internal/summary/tier"
 )
 
-// A tally asks a keeper how many records of some archives have a word. It is laid out like a probe, with a byte of
-// tier.Rough in place of each proof. Nothing proves that, so it may only weigh words. Tiers have no hidden record, and so
+// A tally asks a keeper how many records of some archives have a word. It is laid out like a probe, with a
+// varint in place of each proof. Nothing proves that, so it may only weigh words. Tiers have no hidden record, and so
 // nor does a tally. A keeper of release 0.5.0 finds the field unsupported.
 //
 //	tally:  key (8) | the claims, as in a probe
@@ -63,7 +63,7 @@ func (p *prover) readTallied(r *wire.Reader) {
 // tally is tier.Prover.Prove for a count.
 func (p *prover) tally(dst []byte, s *tier.Slice) ([]byte, tier.Outcome) {
 	if n, ok := p.Count(s, p.want.Key); ok {
-		return append(dst, byte(n)), Proved
+		return binary.AppendUvarint(dst, uint64(n)), Proved
 	}
 	return dst, NotHeld
 }
@@ -72,15 +72,12 @@ func (p *prover) tally(dst []byte, s *tier.Slice) ([]byte, tier.Outcome) {
 func ReadTallies(reply []byte, archives int) ([]int64, error) {
 	r, counts := wire.NewReader(reply), make([]int64, archives)
 	for i := range counts {
-		switch r.Int(1<<2 | unconfirmed) {
-		case int(NotHeld):
-			counts[i] = NotTallied
-		case 1<<2 | int(Proved), 1<<2 | unconfirmed:
-			n := tier.Rough(r.Byte())
-			if counts[i] = n.Records(); n > tier.MaxRough {
-				r.Fail()
-			}
-		default:
+		head := r.Int(binary.MaxVarintLen64<<2 | unconfirmed)
+		count := wire.NewReader(r.Take(head >> 2))
+		if counts[i] = NotTallied; head&3 != int(NotHeld) {
+			counts[i] = int64(count.Int(math.MaxInt64))
+		}
+		if count.Done() != nil {
 			r.Fail()
 		}
 	}

@@ -13,24 +13,24 @@ import (
 //
 // The zeros at the end are left out, so a page of words that occur once is no longer for them.
 
-// Rough is a number of records. It is exact up to 8, and then has four steps for each doubling.
-type Rough uint8
+// Rough is a number of records. It is exact up to 32, and then has 16 steps for each doubling.
+type Rough uint16
 
-// MaxRough stands for more records than any archive has.
-const MaxRough Rough = 4 * 40
+// maxRough stands for more records than any archive has.
+const maxRough Rough = steps * 40
 
-const roughOrder = 2
+const stepBits, steps, roughOrder = 4, 1 << 4, 2
 
 // RoughOf returns the nearest to a number.
 func RoughOf(records int64) Rough {
-	shift := max(bits.Len64(uint64(records))-3, 0)
-	return Rough(min(int64(4*shift)+(records+1<<shift>>1)>>shift, int64(MaxRough)))
+	shift := max(bits.Len64(uint64(records))-1-stepBits, 0)
+	return Rough(min(int64(steps*shift)+(records+1<<shift>>1)>>shift, int64(maxRough)))
 }
 
 // Records returns the number that r stands for.
 func (r Rough) Records() int64 {
-	shift := max(int(r)/4-1, 0)
-	return int64(int(r)-4*shift) << shift
+	shift := max(int(r)/steps-1, 0)
+	return int64(int(r)-steps*shift) << shift
 }
 
 func putCounts(w *bitWriter, counts []Rough) {
@@ -61,13 +61,12 @@ func (s *Shape) count(page []byte, k entry.Key) int64 {
 			n = 2 + r.number(roughOrder)
 		}
 	}
-	return Rough(min(n, uint64(MaxRough))).Records()
+	return Rough(min(n, uint64(maxRough))).Records()
 }
 
 // Count returns about how many records of a slice's tiers have a word, deleted ones included. It reports false if a layer is
 // damaged, or if it has Missed. It never waits for the disk. The caller calls End.
-func (p *Prover) Count(s *Slice, word entry.Key) (_ Rough, ok bool) {
-	var sum int64
+func (p *Prover) Count(s *Slice, word entry.Key) (sum int64, ok bool) {
 	p.careful = true
 	ok = p.read(s.Layers, func() {
 		for _, l := range s.Layers {
@@ -76,5 +75,5 @@ func (p *Prover) Count(s *Slice, word entry.Key) (_ Rough, ok bool) {
 			}
 		}
 	})
-	return RoughOf(sum), ok
+	return sum, ok
 }

@@ -9,13 +9,13 @@ import (
 	"tidewater/internal/summary/entry"
 )
 
-func TestARoughCountIsWithinANinth(t *testing.T) {
+func TestARoughCountIsWithinAThirtieth(t *testing.T) {
 	for n := int64(0); n < 1<<40; n += 1 + n/50 {
-		if got := RoughOf(n).Records(); n <= 8 && got != n || 9*max(got-n, n-got) > n {
+		if got := RoughOf(n).Records(); n <= 32 && got != n || 30*max(got-n, n-got) > n {
 			t.Fatalf("%d becomes %d", n, got)
 		}
 	}
-	if got := RoughOf(math.MaxInt64 >> 1); got != MaxRough {
+	if got := RoughOf(math.MaxInt64 >> 1); got != maxRough {
 		t.Error(got)
 	}
 }
@@ -36,7 +36,7 @@ func TestAKeeperCountsTheRecordsOfEachWord(t *testing.T) {
 			if p.End(); !ok {
 				t.Fatalf("seed %d: %q is not counted", seed, word)
 			}
-			if n := got.Records(); 4*max(n-want, want-n) > want {
+			if 30*max(got-want, want-got) > want {
 				wrong++
 			}
 		}
