@@ -18,6 +18,7 @@ type tallier struct {
 	*job
 	keys    []entry.Key // by word
 	members []*target
+	unable  []bool // by group: all its keepers run 0.5.0. It is nil if no member does
 	tallies []tally
 	slowest time.Duration // of the round trips to the first keepers
 	sent    int
@@ -45,7 +46,19 @@ func newTallier(j *job, words []string) tallier {
 	for _, word := range words {
 		t.keys = append(t.keys, entry.WordKey(word))
 	}
+	if g := j.prober.groups; len(g.Unaware) > 0 {
+		for _, keepers := range g.ByGroup {
+			t.unable = append(t.unable, !slices.ContainsFunc(keepers, func(k view.Keeper) bool { return !slices.Contains(g.Unaware, k.ID) }))
+		}
+	}
 	return t
+}
+
+// canCount reports whether the tiers of a manifest, which may be nil, have counts, and each word a keeper that can read them.
+func (t *tallier) canCount(m *manifest.Manifest) bool {
+	return m != nil && m.Tallies() && (t.unable == nil || !slices.ContainsFunc(t.keys, func(key entry.Key) bool {
+		return t.unable[manifest.TallyGroup(m, key, len(t.unable))]
+	}))
 }
 
 // count prepares the requests about some more members.
@@ -103,7 +116,7 @@ func (t *tallier) chooseKeeper(now time.Duration, c *tally) (_ keeperChoice, fou
 	case len(c.keepers) == 0 && slices.ContainsFunc(t.prober.groups.ByGroup[c.group], isSelf):
 		return keeperChoice{id: t.self, path: t.net.routeTo(leaderOf(t.self)).Path}, true
 	}
-	return t.prober.chooseKeeper(now, &inquiry{group: c.group, keepers: c.keepers}, 0)
+	return t.prober.chooseKeeper(now, &inquiry{group: c.group, keepers: slices.Concat(c.keepers, t.prober.groups.Unaware)}, 0) // 0.5.0 counts nothing
 }
 
 // request asks for all of a tally's items, so that the replies of its keepers are alike.

@@ -88,7 +88,7 @@ func (w *weigher) divide(members []target) (tallied []*target, asked []target) {
 	}
 	for i := range members {
 		switch t, m := &members[i], members[i].manifest; {
-		case m == nil || !m.Tallies():
+		case !w.tallier.canCount(m):
 			asked = append(asked, *t)
 		case t.id != w.self && t.silent:
 			tallied = append(tallied, t)
@@ -101,7 +101,7 @@ func (w *weigher) divide(members []target) (tallied []*target, asked []target) {
 	if most := max(w.affords(), 1); len(asked) > most {
 		slices.SortStableFunc(asked, func(a, b target) int { return cmp.Compare(b.records, a.records) })
 		for _, t := range asked[most:] {
-			if t.manifest != nil && t.manifest.Tallies() {
+			if w.tallier.canCount(t.manifest) {
 				tallied = append(tallied, &t)
 			}
 		}
@@ -158,7 +158,7 @@ func (w *weigher) step(now time.Duration) (next time.Duration, done bool) {
 func (w *weigher) fallBack(late bool) {
 	var members []*target
 	for i := range w.members {
-		if m := &w.members[i]; !m.answered && !m.faulty && !m.tallied && (late || !m.pending) && m.manifest != nil && m.manifest.Tallies() {
+		if m := &w.members[i]; !m.answered && !m.faulty && !m.tallied && (late || !m.pending) && w.tallier.canCount(m.manifest) {
 			members, m.tallied = append(members, &m.target), true
 		}
 	}

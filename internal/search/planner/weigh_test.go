@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/ask"
@@ -46,7 +47,7 @@ func (w *world) oneIndex(req Request, except ...string) query.Weights {
 }
 
 // rounding is the most by which a weight differs for the rounding of counts.
-const rounding = 0.15
+const rounding = 0.05
 
 func wantWeights(t *testing.T, name string, got, want query.Weights, within float32) {
 	t.Helper()
@@ -122,8 +123,14 @@ func TestKeepersCountTheWordsOfALargeAlliance(t *testing.T) {
 		alter  func(*ask.Reply)
 		blamed bool
 	}{
-		"of 0.5.0":    {alter: func(r *ask.Reply) { r.Status = ask.Unsupported }},
-		"no layers":   {alter: func(r *ask.Reply) { r.Payload = make([]byte, len(r.Payload)/2) }},
+		"of 0.5.0": {alter: func(r *ask.Reply) { r.Status = ask.Unsupported }},
+		"no layers": {alter: func(r *ask.Reply) {
+			claims := 0
+			for in := wire.NewReader(r.Payload); in.Len() > 0; claims++ {
+				in.Take(int(in.Uvarint() >> 2))
+			}
+			r.Payload = make([]byte, claims)
+		}},
 		"cut replies": {func(r *ask.Reply) { r.Payload = r.Payload[1:] }, true},
 	} {
 		spoilt := map[int]bool{}
@@ -198,4 +205,15 @@ func TestAPriceLimitsTheRequestsForStatistics(t *testing.T) {
 	if limited == 0 {
 		t.Error("the bystanders were asked at any price")
 	}
+}
+
+func TestArchivesAreAskedForAWordThatOnlyKeepersOfTheLastReleaseHave(t *testing.T) {
+	w, req := uneven(t, 3, 61)
+	groups := manifest.Groups(w.members.Roster)
+	old := manifest.TallyGroup(w.owners[0].manifest, entry.WordKey("oil"), groups)
+	w.view.Write(func(s *view.State) {
+		s.Keepers = &view.Keepers{ByGroup: s.Keepers.ByGroup, Unaware: manifest.GroupMembers(w.members.Roster)[old]}
+	})
+	r, _ := w.search(req)
+	wantWeights(t, "beside 0.5.0", r.Weights, w.oneIndex(req), 0)
 }
