@@ -63,6 +63,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [hints](hints.md) | Why wide searches were late at their true density; hints before proofs; large archives first; what a keeper reads |
 | [buying-less](buying-less.md) | Fewer blind asks across sites, and the floor before most proofs |
 | [weights-by-sample](weights-by-sample.md) | Whether relevance needs every archive's statistics |
+| [weights-from-keepers](weights-from-keepers.md) | Counts of words in the tiers, so that relevance asks few |
 | [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |
 | [thin-rounds](thin-rounds.md) | Sharing a thin uplink between rounds of witnessing and word filters |
 | [planner](planner.md), in part | One wave of asks, and asking again for winners |
@@ -91,6 +92,8 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [orders](orders.md) | Sorting by a property or by distance, and a property's figures for each group |
 | [hidden](hidden.md) | Records that not everyone may see |
 | [held-back](held-back.md) | Holding back new rows, in place of guessing which is a hidden record |
+| [changes-that-concern](changes-that-concern.md) | Whom a follower need not ask |
+| [shared-finds](shared-finds.md) | Writes that share their calls to shelves, and what else a write costs |
 | [changes](changes.md) | What changed, and forwarding it |
 
 ## Storing and searching one archive

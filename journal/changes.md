@@ -26,7 +26,7 @@ A head has a 40-bit hash of the process that made its last write, the **maker**.
 - **Wrong guess:** that a live beat proves its sequence the last. `sim.TestFollowing` refuted it at its 8th seed. After a loss of power a pair's acknowledged write is pending again, and the new leader signs before showing it. Searches are safe, since the summary covers it. Such a version now has no maker.
 - **Wrong cure:** no maker while *any* entry is pending. 100 spaced writes then made 143 versions, not 112. Only entries of other processes count now, and it is 112 again.
 - A mirror that is not paired can lack a write that its node has shown. It took that for a loss, and gave a 410 (seeds 95 and 155). A mirror that is behind a place is now `recovering`.
-- Witnesses need not hear of a delete, so their word proves nothing here, and a silent archive is always missing.
+- Witnesses need not hear of a delete, so their word proves nothing here, and a silent archive is missing unless [its manifest reaches back](changes-that-concern.md).
 
 A purge raised the horizon to its own sequence, which would have ended even a cursor that had seen every delete. It now stops at the last of the gone.
 

@@ -13,13 +13,15 @@ A sample would need no format. The archives with a match are asked anyway and gi
 
 | Records of a page that stay | Archives with a match | Those alone | And 8 others | And 32 others |
 | --- | --: | --: | --: | --: |
-| `ranked`: alternatives in a bay | 29 | 96.4% | 96.3% | 97.1% |
-| `synonyms` | 25 | 95.3% | 95.2% | 95.9% |
-| `place`: two words that must meet | 41 | 99.5% | 99.5% | 99.7% |
-| `topic` | 104 | 98.9% | 98.9% | 99.0% |
+| `ranked`: alternatives in a bay | 29 | 95.3% | 96.4% | 97.8% |
+| `synonyms` | 25 | 95.5% | 95.9% | 97.9% |
+| `place`: two words that must meet | 41 | 96.8% | 98.6% | 99.2% |
+| `topic` | 104 | 95.7% | 98.7% | 99.4% |
+
+These replace figures that were wrong: the query for all records had an empty span of time, so the first trial counted almost no word.
 
 ## The verdict
 
-**A sample of 32 gains under one point, and misses the 99%.** The guess was wrong because the error is not noise that a sample averages out. We take the cause to be that an archive has its own favourite words, so that a few unasked archives hold most uses of a word.
+**A sample of 32 misses the 99% for alternatives.** The guess was wrong because the error is not noise that a sample averages out. We take the cause to be that an archive has its own favourite words, so that a few unasked archives hold most uses of a word.
 
-It matters most for alternatives, where the weights decide which word's records lead. So the counts in the entries are needed. Until then relevance asks everybody.
+It matters most for alternatives, where the weights decide which word's records lead. So [keepers count the words](weights-from-keepers.md).

@@ -1,4 +1,5 @@
-// Command weights measures how much of a page by relevance stays if the weights of its words come from a sample of the archives.
+// Command weights measures how much of a page by relevance stays if the weights of its words come from a sample of the archives,
+// or from the rounded counts of all, as keepers give them.
 //
 //	go run ./weights -records 20000000 -seed 7302
 //
@@ -18,9 +19,13 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/local/corpus"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/oracle"
 )
+
+// rounded stands for the keepers' counts in place of the size of a sample.
+const rounded = -1
 
 // search is a query with all of its matches.
 type search struct {
@@ -56,7 +61,7 @@ func main() {
 	random := rand.New(rand.NewPCG(spec.Seed, 0))
 	fmt.Println("kind      pages holders sample  records kept  pages in the same order")
 	for _, kind := range kinds {
-		for _, size := range []int{0, 4, 8, 16, 32} {
+		for _, size := range []int{0, 4, 8, 16, 32, rounded} {
 			var pages, holders, kept, same float64
 			for _, s := range searches {
 				if s.kind != kind || len(s.matches) <= s.limit || len(s.words) < 2 {
@@ -66,7 +71,11 @@ func main() {
 				for _, m := range s.matches {
 					asked[m.archive] = true
 				}
-				exact, other := s.page(a.weights(s, a.sample(asked, len(a.sizes), random))), s.page(a.weights(s, a.sample(asked, size, random)))
+				all, some := a.sample(asked, len(a.sizes), random), a.sample(asked, max(size, 0), random)
+				if size == rounded {
+					some = all
+				}
+				exact, other := s.page(a.weights(s, all, false)), s.page(a.weights(s, some, size == rounded))
 				if pages, holders = pages+1, holders+float64(len(asked)); slices.Equal(exact, other) {
 					same++
 				}
@@ -101,7 +110,7 @@ func scan(spec corpus.Spec, kinds []string, each int) (a *alliance, searches []*
 		}
 	}
 	var mu sync.Mutex
-	oracle.New(c, make([]string, c.Archives), 0, nil).Matches(append(queries, new(mix.Query)), func(i int, r *corpus.Record) {
+	oracle.New(c, make([]string, c.Archives), 0, nil).Matches(append(queries, &mix.Query{From: mix.Dawn, To: mix.Dusk}), func(i int, r *corpus.Record) {
 		if i == len(queries) { // which every record matches
 			a.count(r)
 			return
@@ -158,11 +167,15 @@ func (a *alliance) sample(asked map[int]bool, n int, random *rand.Rand) map[int]
 	return counts
 }
 
-func (a *alliance) weights(s *search, counts map[int]float64) (idf []float64) {
+func (a *alliance) weights(s *search, counts map[int]float64, rough bool) (idf []float64) {
 	for _, word := range s.words {
 		var records, holding float64
 		for number, times := range counts {
-			records, holding = records+times*a.sizes[number], holding+times*float64(a.holding[word][number].Load())
+			n := a.holding[word][number].Load()
+			if rough {
+				n = tier.RoughOf(n).Records()
+			}
+			records, holding = records+times*a.sizes[number], holding+times*float64(n)
 		}
 		idf = append(idf, math.Log1p((records-holding+0.5)/(holding+0.5)))
 	}
