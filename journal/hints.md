@@ -78,8 +78,8 @@ On seed 9157, hints for counts then took those from 531 KB to 97, and the mean f
 
 **The price** is 3% more asks, 12% more calls of shelves, a quarter more records, and 20 probes for 8.
 
-The whole of `field` at 200 million records went from 97 KB of proofs to 72, from 4.0 probes to 5.2, and from 99.3% good to 99.7 with halts of sigma 0.8. Asks stayed at 25.
-Among 300 simulated members with 6 million records, bytes did not change, and good answers moved by -0.3 to +0.4 points. So hints pay only where archives are large.
+The whole of `field` at 200 million records went from 97 KB of proofs to 71, from 4.0 probes to 5.2, and from 99.3% good to 99.7 with halts of sigma 0.8. Asks stayed at 25.
+Among 300 simulated members with 6 million records, bytes did not change, and good answers moved by -0.3 to +0.5 points, partly through other changes. So hints pay only where archives are large.
 
 ## What a keeper reads
 
@@ -110,6 +110,6 @@ We had meant to store each path's nodes together, since a cold proof reads ten p
 ## What stands in the way
 
 - **A wide search needs nearly every machine,** and with one copy nothing stands in for a slow one. Only shorter queues at shelves can bring these kinds to 99%.
-- **Proofs of the whole mix cannot fall by three times.** At 200 million the fewest are 162 a search, and 197 are bought. Half of those are for `rare` and `prefix`, which need one of each archive.
+- **Proofs of the whole mix cannot fall by three times.** At 200 million the fewest are 162 a search, and 194 are bought. Half of those are for `rare` and `prefix`, which need one of each archive.
 - To rule more out of `known` or `pair`, entries would need the time of every use of a word: about 20 bytes a record, where 4.6 fit.
 - The planner's own work is about 1.4 ms a search, as before: a third checks proofs, and nearly a third judges manifests. The rest of a busy planner's 9 ms is its messages.
