@@ -47,6 +47,9 @@ With lists of up to 4,096 near, or 16,384, `field` took 3.7 or 3.6 reads in 600 
 - **Ids.** The filter passes one absent id in 700, for one in 200, at half a byte a record. A shelf also tests an id against a segment's bounds before it reads, which it had done only for 32 ids or more.
 - **In memory** scouts halve the CPU of `citation`, so long phrases have them there too.
 
+**On a quiet machine, in turns, three times each,** 3db40fe7 and b1afff1c took 11.2, 8.8, 8.2 and 8.5, 8.0, 8.9 µs to build a record. The peak of memory rose from 1,640 MiB to between 1,860 and 1,980, and we did not find why.
+With all in memory, an ask of `field` took 69, 86, 70 and 70, 71, 74 µs, and a count of a common phrase 5.0, 5.3, 5.1 and 4.9, 4.8, 8.3 ms. The later commit has other changes too.
+
 ## From a cold start
 
 One process had a third of a disk, as one shelf of three does: 1,000 reads and 43 MB a second, by a meter put into the cache's reads for this trial. It was offered 350 asks a second, once each way.
