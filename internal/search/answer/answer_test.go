@@ -268,3 +268,17 @@ func TestRewrittenAndDeletedRecordsDoNotCountInStatistics(t *testing.T) {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
+
+// Planners take all that follows a reply's date for its way to them.
+func TestAReplyIsDatedAfterItsWork(t *testing.T) {
+	b := newBench(t, "a")
+	var worked int64
+	b.cfg.Current = func(*ask.Request) bool {
+		b.now = b.now.Add(100 * time.Millisecond)
+		worked = b.now.Wall
+		return true
+	}
+	if b.search(10); b.replies[0].Date < worked {
+		t.Errorf("it is dated %d, and the work went on until %d", b.replies[0].Date, worked)
+	}
+}

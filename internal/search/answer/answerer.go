@@ -218,12 +218,13 @@ func (a *Answerer) serveWhileNeeded() {
 // serve replies to an ask, or reports that it is to be run again.
 func (a *Answerer) serve(j *job, start time.Duration, t *trip) (again bool) {
 	s := a.scratch.Get().(*scratch)
-	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Report: a.cfg.Admission.Report(start), Date: a.cfg.Clock().Wall}
+	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Report: a.cfg.Admission.Report(start)}
 	s.readAt, s.trip = 0, t
 	reply.Status, reply.Payload = a.answer(j, start, s)
 	again = reply.Status == ask.Busy && j.Yields()
 	if !again {
 		reply.Roster, reply.Rate, reply.Recalls = a.cfg.Roster(), a.rate.perSecond.Load(), a.recalls()
+		reply.Date = a.cfg.Clock().Wall // after the work, since a planner takes the time from here on for the way, and for its own backlog
 		if reply.Status != ask.OK || !a.park(j, &reply, s.readAt) {
 			s.frame = reply.AppendFor(s.frame[:0], &j.Work)
 			a.reply(j, s.frame)

@@ -227,3 +227,24 @@ func TestRepliesThatAllComeLateShowThePlannersOwnBacklog(t *testing.T) {
 		}
 	}
 }
+
+// A leap second sets all their clocks back together, as does one correction on a machine that they share.
+func TestMembersWhoseClocksAreSetBackShowNoBacklog(t *testing.T) {
+	for _, step := range []time.Duration{50 * ms, time.Second, time.Hour} {
+		w, back := newWorld(t, 12, 1), time.Duration(0)
+		for m, o := range w.owners {
+			w.add(m, "a", m, "kelp")
+			o.link.RTT, o.alter = 5*ms, func(_ ask.Op, r *ask.Reply) { r.Date = w.now.Wall - back.Microseconds() }
+		}
+		w.publish()
+		for i := range 100 {
+			if w.planner.cfg.Admission.SearchWaited(w.now.Mono, 0, 0); i == 10 {
+				back = step
+			}
+			r, _ := w.search(w.request("kelp", 5))
+			if w.now = w.now.Add(45 * ms); r.Coverage.Status != coverage.Complete {
+				t.Fatalf("after a step of %v, search %d is %s", step, i, r.Coverage.Status)
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/wire"
@@ -36,6 +37,7 @@ type event struct {
 type inbox struct {
 	wake   func()
 	memory *memory.Account
+	opened time.Duration // no request of its search is older
 
 	mu sync.Mutex
 	tray

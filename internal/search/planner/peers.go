@@ -87,15 +87,16 @@ func (ps *peers) get(id wire.MachineID) peer {
 	return *ps.at(id)
 }
 
-// heard returns how much longer the reply took to come than the quickest, if that is known.
-func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply) (transit time.Duration, known bool) {
+// heard returns how much longer the reply took to come than the quickest, if that is known. One that seems to have taken over
+// the longest that it can have shows that its sender's clock was set back.
+func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply, longest time.Duration) (transit time.Duration, known bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
 	var quickest time.Duration
 	if reply.Date != 0 {
 		ahead := now - time.Duration(reply.Date)*time.Microsecond
-		if quickest, known = ahead, p.quickest != 0; known {
+		if quickest, known = ahead, p.quickest != 0 && ahead-p.quickest <= longest; known {
 			quickest = min(ahead, p.quickest+(now-p.heardAt)/drift)
 		}
 		transit = ahead - quickest

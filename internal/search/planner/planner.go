@@ -137,12 +137,15 @@ func (p *Planner) Receive(now clock.Instant, from wire.MachineID, body []byte) e
 	} else if err != nil {
 		return fmt.Errorf("answer: %w", err)
 	}
-	if transit, known := p.peers.heard(from, now.Mono, &reply); known && from != p.cfg.Self {
+	p.mu.Lock()
+	in, longest := p.inboxes[reply.ID>>callBits], never
+	if in != nil {
+		longest = now.Mono - in.opened
+	}
+	p.mu.Unlock()
+	if transit, known := p.peers.heard(from, now.Mono, &reply, longest); known && from != p.cfg.Self {
 		p.cfg.Admission.Replied(now.Mono, from.Member(), len(body), transit)
 	}
-	p.mu.Lock()
-	in := p.inboxes[reply.ID>>callBits]
-	p.mu.Unlock()
 	if in != nil && in.postReply(from, reply) {
 		p.cfg.Admission.Heard(now.Mono, from.Member(), reply.Report) // a member's machines count as one
 	} else {
@@ -172,7 +175,7 @@ func (p *Planner) register(now time.Duration, in *inbox, lingers bool) (serial u
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.serial++
-	p.inboxes[p.serial] = in
+	p.inboxes[p.serial], in.opened = in, now
 	if lingers {
 		p.unreleased.add(now, p.serial)
 	}
