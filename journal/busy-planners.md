@@ -67,7 +67,7 @@ Without the distance it completed 575 of 800 for 628, with a p99 of 45 ms for 29
 
 - **A price that follows the share directly** swung every two seconds, and the portals completed 8 to 20 of 150.
 - **Counting waits only from 50 ms** gave 183 good for 271.
-- **Trusting the share alone** made 6 to 20 replies late in `few slow`, at the onset. A wait of over 80 ms that stands for 200 now ends the lenience.
+- **Trusting the share alone** made 6 to 20 replies late in `few slow`, at the onset. A wait of over 80 ms that stands for 100 now ends the lenience. At 200, one of its two seeds still had two late replies, from processes that got no turn for 700 ms, so that plant passes narrowly.
 
 ### All machines at once
 

@@ -60,6 +60,6 @@ func (c *Controller) MerelyStalls(now time.Duration) bool {
 }
 
 func (c *Controller) merelyStallsLocked(now time.Duration) bool {
-	stands := c.all.wait > ownTarget && c.all.noted-c.all.began > 2*waitMemory && now-c.all.noted <= stillness
+	stands := c.all.wait > ownTarget && c.all.noted-c.all.began > waitMemory && now-c.all.noted <= stillness
 	return c.distance.distant.Load() && c.backlog.share(now) < stallShare && !stands
 }
