@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"fmt"
 	"net"
 	"net/http"
@@ -26,6 +27,26 @@ func TestTheDeadlineRunsWhileASearchLiesInItsSocket(t *testing.T) {
 	}
 	if asked := f.lastSearch(); asked.Deadline != 0 || asked.Waited < deadline {
 		t.Errorf("the planner was given %v, after a wait of %v", asked.Deadline, asked.Waited)
+	}
+}
+
+func TestOnlyAReplyPastItsDeadlineSaysHowLongTheNodeHadIt(t *testing.T) {
+	for deadline, overdue := range map[time.Duration]bool{20 * time.Millisecond: true, 10 * time.Second: false} {
+		const pause = 50 * time.Millisecond
+		f := start(t)
+		wake := f.pause(f.handler())
+		conn := f.begin(fmt.Sprint("GET /search?deadline_ms=", deadline.Milliseconds()), "Accept: */*")
+		time.Sleep(pause + 3*socket.Tick) // the kernel's clock cannot be faked
+		wake()
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = reply.Body.Close()
+		timing := reply.Header.Get("Server-Timing")
+		if took, _ := time.ParseDuration(strings.TrimPrefix(timing, "total;dur=") + "ms"); overdue && took < pause || timing != "" && took < deadline {
+			t.Errorf("with a deadline of %v, Server-Timing is %q", deadline, timing)
+		}
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -103,9 +105,13 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 			return err
 		}
 	}
+	deadline := asked.Deadline // which run shortens
 	result, err := run(asked)
 	if err != nil {
 		return err
+	}
+	if took := time.Since(received.Whole); took > deadline { // so that a client can tell a slow node from a slow way
+		w.Header().Set("Server-Timing", fmt.Sprint("total;dur=", took.Milliseconds()))
 	}
 	if c := result.Changes; c != nil && c.Dropped {
 		return badRequest("%s may have passed records of a member whose admission new stewards have dropped. Discard the copy and any state file, and begin again", changesParam)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidewater/internal/base/sockets"
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/node/port/socket"
 	"tidewater/internal/transport/ask"
+	"tidewater/internal/transport/dial"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,6 +33,9 @@ const (
 	releaseBurst = 4
 	// shortWait is how long to wait for a connection that the kernel has said is there.
 	shortWait = 100 * time.Millisecond
+	// resendAfter is what a lost packet costs a reply, so that one which leaves at its deadline is still under 100 ms late.
+	// It is twice the time for which Linux may put off an acknowledgement.
+	resendAfter = 80 * time.Millisecond
 )
 
 // Listener is a listener that serves fresh connections at once, and stale ones at a slow pace, the newest first.
@@ -64,7 +69,9 @@ func (plain) Drain(ctx context.Context, srv *http.Server, _ time.Duration) error
 // Listen opens a port, which on the system's network is a *Listener.
 func Listen(address string) (Clients, error) {
 	// Both defaults would slow the accepting, which stands between a node's waking and its first reply.
-	options := net.ListenConfig{KeepAlive: -1}
+	options := net.ListenConfig{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { dial.ResendAfter(fd, resendAfter) }) // which connections inherit
+	}}
 	options.SetMultipathTCP(false)
 	listener, err := sockets.ListenWith(&options, address)
 	if err != nil {

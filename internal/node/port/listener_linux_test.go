@@ -146,3 +146,21 @@ func TestAFullBacklogNeedsNoLargerTableOfDescriptors(t *testing.T) {
 		t.Errorf("the table has %d places", size)
 	}
 }
+
+func TestAClientsConnectionSendsALostPacketAgainSoon(t *testing.T) {
+	b := asleep(t)
+	join(t, b)
+	accepted, err := b.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	raw, _ := accepted.(*conn).SyscallConn()
+	var micros int
+	if _ = raw.Control(func(fd uintptr) { micros, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US) }); err != nil {
+		t.Skip("this needs Linux 6.15:", err)
+	}
+	if least := time.Duration(micros) * time.Microsecond; least > resendAfter+socket.Tick {
+		t.Errorf("it waits at least %v", least)
+	}
+}
