@@ -7,6 +7,47 @@
 [Ten billion](full-size.md#ten-billion-with-mirrors-it-does-not-pass) failed partly through the benchmark: busy planners had two shared cores, machines that lost half their time got heads, a restart lost the counts, and the report named no cause.
 The largest archive by itself then showed a fold of five minutes on one core, and a `warm` that passed 6 GB too early.
 
+## The recipe
+
+Three sites are 80, 140 and 200 ms apart, packets have 1,500 bytes, and disks are capped at 3,000 operations and 125 MiB a second. A machine has 4 GiB a core, and disks with 23 and 7 GB free.
+
+| In each site, in this order | Machines | Cores each |
+| --- | --: | --: |
+| Drivers | 2 | 4 |
+| Servers | 2 | 8 |
+| Servers | 5 | 4 |
+| Servers | 180 | 2 |
+
+That is 567 machines with 1,212 cores. The deal leaves the 42 worst out, so 525 run, with about 1,128. Take a new seed, and see first that it fits:
+
+```sh
+A="--hosts machines.txt --records 60000000000 --seed SEED --shelf-records 30000000 --shelf-copies 1 --busy-planners --spares 42"
+tidebench lay-out $A --disk-gb 23.2,7
+# on every machine, within 90 s:
+tidebench hosts $A --host THIS_HOST --dir net --spare-dir SECOND_DISK --secret WORD --background --load-limit 21m --warm-limit 3m \
+  deal up load warm 70/field/500/90s 71/field/2000/10m 72/holdout/2000/2m check
+```
+
+| | Getting machines | `deal`, `up` | `load` | `warm` | Trials | `check` | Fetching results | All |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Minutes | 5 | 1.5 | 17.5 | 2 | 15 | 5 | 1.5 | 47.5 |
+
+These are scaled from the largest archive's run, to within a tenth: 13.5 µs for a record, and the last machine at 1.27 times the mean. They come to 905 core-hours, and each further minute to 19.
+
+- Give the spares back as soon as the report has the line `LEFT OUT`, about 40 s after the command. Kept to the end they cost 55 core-hours.
+- The line `WORST` names the bad machines that remain. Replacing one by hand, after a `measure` by itself, has all wait for 1.5 minutes. That pays only for a driver.
+- Watch `status` on a driver, above all for `LOST`.
+
+| Trouble | Give the same command with `--replace`, unless it says otherwise |
+| --- | --- |
+| `deal` is refused | To all: other flags, and `deal/2 up load` and the rest |
+| The load needs longer, or should end now | To the drivers: `--load-limit 25m`, or `1s`. Likewise `--warm-limit` |
+| A machine vanishes in the load | Replace it at once, and give it the first command as it was. Others build its shelves meanwhile |
+| It vanishes in `warm`, or the load left archives out | Replace it, and give it the steps `deal up load`. Then, before the first trial begins, to all: `load/2 warm/2`, the trials and `check` |
+| It vanishes in a trial | Do nothing. The report gives the other searches apart |
+| A trial is clearly failing | To all: `74/field/1000/2m check`. The one that was broken off is summed up and checked too |
+| Time is short | Leave trial 72 out, which saves 2.5 minutes |
+
 ## Dealing
 
 | Rule | Why |
