@@ -9,7 +9,8 @@ import (
 // after half a minute of silence then waits while that is made again, for longer than a search can. So a host that has been sent
 // nothing for refreshAfter is pinged, on one of its links, and its pong does the same for the way back. Searches leave few such hosts.
 const (
-	refreshFrom  = 250 // hosts
+	// RefreshFrom is the least number of other members' hosts among which that is done.
+	RefreshFrom  = 250
 	refreshAfter = 20 * time.Second
 	// The hosts are looked at in refreshParts, one every refreshStep.
 	refreshParts, refreshStep = 5, time.Second
@@ -31,7 +32,7 @@ func hostsToRefresh(links []*link) (hosts [][]*link) {
 		}
 		hosts[places[host]] = append(hosts[places[host]], l)
 	}
-	if len(hosts) < refreshFrom {
+	if len(hosts) < RefreshFrom {
 		return nil
 	}
 	return hosts

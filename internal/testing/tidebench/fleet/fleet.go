@@ -137,7 +137,7 @@ func Run(ctx context.Context, cfg Config, steps []Step, log *slog.Logger) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m := &machine{Config: cfg, roll: newRoll(calls, cfg.Hosts, self, cfg.Patience, kept), log: log}
-	if m.pairs, err = warmPairs(ctx, calls, cfg.Hosts, self, m.isSpare); err != nil {
+	if m.pairs, err = warmPairs(ctx, calls, cfg.Hosts, self, func(host int) bool { return m.isSpare(host) || m.pairsAreKept() }); err != nil {
 		return err
 	}
 	m.note(m.restoreCounts())

@@ -28,6 +28,8 @@ type processes struct {
 	dirs    []string           // of the mirrors and shelves too
 	head    int                // the archive here with most shelves, or -1
 	cpu     map[string]float64 // seconds, by the id of each that has run; only read uses it
+
+	memberHosts int // the machines that have any node
 }
 
 func (m *machine) findProcesses() error {
@@ -47,9 +49,17 @@ func (m *machine) findProcesses() error {
 	for _, n := range slices.Concat(p.nodes, c.Mirrors(m.Host), c.Shelves(m.Host)) {
 		p.dirs = append(p.dirs, filepath.Join(m.Dir, n.Dir))
 	}
-	p.head = largestHead(p.cluster, m.Host)
+	p.head, p.memberHosts = largestHead(p.cluster, m.Host), countHosts(p.cluster.Nodes)
 	m.processes.Store(p)
 	return nil
+}
+
+func countHosts(nodes []testbed.Node) int {
+	hosts := map[string]bool{}
+	for _, n := range nodes {
+		hosts[n.Host()] = true
+	}
+	return len(hosts)
 }
 
 func (m *machine) cluster() *testbed.Cluster { return m.processes.Load().cluster }

@@ -88,7 +88,10 @@ func (m *machine) overview() string {
 	if kindOf(m.own.Step) == "load" {
 		fmt.Fprintf(&text, "%.1f%% of the records are loaded. ", 100*float64(records)/float64(m.Alliance.Corpus.Records))
 	}
-	fmt.Fprintf(&text, "Each machine hears %d or more. Lately", pairs)
+	if !m.pairsAreKept() {
+		fmt.Fprintf(&text, "Each machine hears %d or more. ", pairs)
+	}
+	text.WriteString("Lately")
 	for counter, name := range gauge.Shares {
 		fmt.Fprintf(&text, " %s %.0f%%", name, used.Percent(counter))
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/testing/tidebench/driver"
 	"tidewater/internal/testing/tidebench/hosts"
 	"tidewater/internal/testing/tidebench/testbed"
+	members "tidewater/internal/transport/link"
 )
 
 // pairRound is how often a machine sends a packet to each other one. Some networks forget a pair that is idle for 30 s.
@@ -129,6 +130,13 @@ func (m *machine) unfiltered(ctx context.Context, all []seen) (text string) {
 	return cmp.Or(text, "Planners rule out every archive by words, and keepers have all layers\n") + m.headsTable(all)
 }
 
+// pairsAreKept reports whether the paths that searches take stay in use by themselves. After the load those are between members,
+// which ping each other if they are on many hosts, from a head to the shelves that it surveys, and to the drivers that all report to.
+func (m *machine) pairsAreKept() bool {
+	p := m.processes.Load()
+	return p != nil && p.memberHosts > members.RefreshFrom && m.marks.named("load"+ends) != nil
+}
+
 // pairs keeps the path between every two machines in use, with one small datagram in each round.
 type pairs struct {
 	conn net.PacketConn
@@ -136,7 +144,7 @@ type pairs struct {
 	last map[string]time.Time // by sender
 }
 
-func warmPairs(ctx context.Context, c *caller, all []hosts.Host, self int, isSpare func(host int) bool) (*pairs, error) {
+func warmPairs(ctx context.Context, c *caller, all []hosts.Host, self int, needless func(host int) bool) (*pairs, error) {
 	conn, err := net.ListenPacket("udp", c.address(all[self].Name))
 	if err != nil {
 		return nil, err
@@ -145,7 +153,10 @@ func warmPairs(ctx context.Context, c *caller, all []hosts.Host, self int, isSpa
 	go p.listen()
 	go func() {
 		for i := self + 1; clock.Sleep(ctx, min(pairRound/time.Duration(len(all)), time.Second/10)); i++ {
-			if to, err := net.ResolveUDPAddr("udp", c.address(all[i%len(all)].Name)); err == nil && !isSpare(i%len(all)) {
+			if needless(i % len(all)) {
+				continue
+			}
+			if to, err := net.ResolveUDPAddr("udp", c.address(all[i%len(all)].Name)); err == nil {
 				_, _ = conn.WriteTo([]byte{0}, to) // a packet that fails shows in the other's count
 			}
 		}
