@@ -14,7 +14,7 @@ func (d *Driver) Unfiltered(seed uint64) (archives []string, ok bool) {
 	}
 	x, q := new(exchange), m.Query(0)
 	q.Explain, q.Count = true, true // a count, so that no archive is passed over as outranked
-	if glance, _ := d.search(x, q, corpus.NewDice(seed)); glance.Status == "" {
+	if glance, _, _ := d.search(x, q, corpus.NewDice(seed)); glance.Status == "" {
 		return nil, false
 	}
 	answer, err := d.engine.Read(x.response.Body(), 0)

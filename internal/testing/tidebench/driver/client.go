@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"fmt"
 	"net/url"
 	"sync"
@@ -48,6 +49,12 @@ type exchange struct {
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+
+// held returns how long the node says that it had the request, or zero.
+func (x *exchange) held() time.Duration {
+	millis, _ := fasthttp.ParseUint(bytes.TrimPrefix(x.response.Header.Peek("Server-Timing"), []byte("total;dur=")))
+	return time.Duration(max(millis, 0)) * time.Millisecond
+}
 
 // do sends a request whose body was built in x.body, and leaves the reply in x.response.
 func (c *client) do(x *exchange, r engine.Request, timeout time.Duration) error {

@@ -181,24 +181,24 @@ func (d *Driver) write(w mix.Write) (receipt, error) {
 
 // search asks a random node, and leaves the reply in x. Like any client, it turns to another node when one
 // has gone, with the clock still running.
-func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) (_ engine.Glance, planner int) {
+func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) (_ engine.Glance, planner int, again bool) {
 	const tries = 3
 	request := d.engine.Search(x.body, q)
 	for try := 1; ; try++ {
-		planner = d.choose(&dice)
+		planner, again = d.choose(&dice), try > 1
 		err := d.searches.clients[planner].do(x, request, searchTimeout)
 		if err == nil {
 			break
 		}
 		if try == tries || errors.Is(err, fasthttp.ErrTimeout) || errors.Is(err, fasthttp.ErrNoFreeConns) {
-			return engine.Glance{Reason: cause(err)}, planner
+			return engine.Glance{Reason: cause(err)}, planner, again
 		}
 	}
 	glance := d.engine.Glance(x.response.StatusCode(), x.response.Body())
 	if glance.Status == "" {
 		glance.Reason = fmt.Sprintf("%d %.160s", x.response.StatusCode(), glance.Reason)
 	}
-	return glance, planner
+	return glance, planner, again
 }
 
 // cause leaves out addresses, so that like errors are counted together.

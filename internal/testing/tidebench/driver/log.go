@@ -33,6 +33,7 @@ type Log struct {
 // Outcome is what became of one search.
 type Outcome struct {
 	Delay, Latency    time.Duration // from the moment it was due until it was sent, and until it came back
+	Held              time.Duration // by its planner, which tells that only past the deadline
 	Second            int32         // of the run in which it was due
 	Eligible, Asked   int32
 	Outranked, Probes int32
@@ -40,6 +41,7 @@ type Outcome struct {
 	Reasons           []string // why it lacked the first FewMissing
 	Planner           uint16
 	Status            uint8
+	Again             bool // an earlier planner had hung up, or could not be reached
 	Count, Explain    bool // as the query had them; Probes is known only with Explain
 }
 

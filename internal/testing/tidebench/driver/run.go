@@ -167,7 +167,7 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	q, number := r.draw(number, due)
 	began := time.Now()
 	q.Explain = sampled
-	glance, planner := r.search(x, q, corpus.NewDice(number))
+	glance, planner, again := r.search(x, q, corpus.NewDice(number))
 	ended := time.Now()
 	if q.MorePages > 0 && glance.Status != "" {
 		r.turnPage(q, number, x.response.Body())
@@ -176,7 +176,7 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 		return
 	}
 	outcome := Outcome{
-		Second: int32(due.Sub(r.from) / time.Second), Delay: began.Sub(due), Latency: ended.Sub(due),
+		Second: int32(due.Sub(r.from) / time.Second), Delay: began.Sub(due), Latency: ended.Sub(due), Held: x.held(), Again: again,
 		Eligible: int32(glance.Eligible), Asked: int32(glance.Asked),
 		Outranked: int32(glance.Outranked), Probes: int32(glance.Probes), Count: q.Count, Explain: q.Explain, Planner: uint16(planner),
 	}

@@ -18,6 +18,7 @@ import (
 type inquest struct {
 	*machine
 	driver.Blame
+	late     driver.Lateness
 	from, to time.Time
 	seen     map[string]*seen
 	loads    map[string]hosts.Load
@@ -26,7 +27,7 @@ type inquest struct {
 
 // causes returns the tables of who spoiled a trial's searches, and of how those machines fared.
 func (m *machine) causes(ctx context.Context, t *trial, log *driver.Log, all []seen, from, to time.Time) string {
-	q := &inquest{machine: m, Blame: m.Standard.Blame(log), from: from, to: to, seen: map[string]*seen{}, loads: m.layout().Loads}
+	q := &inquest{machine: m, Blame: m.Standard.Blame(log), late: m.Standard.Lateness(log), from: from, to: to, seen: map[string]*seen{}, loads: m.layout().Loads}
 	for i, h := range m.Hosts {
 		if len(all[i].history) > 0 {
 			q.seen[h.Name] = &all[i]
@@ -37,8 +38,32 @@ func (m *machine) causes(ctx context.Context, t *trial, log *driver.Log, all []s
 	}
 	q.missed = m.missedCalls(ctx, t, slices.Collect(maps.Keys(q.Lacked)))
 	return fmt.Sprintf("%d bad: %d lacked up to %d archives, %d more, %d only unasked ones; %d failed; %d were slow; %d were sent late by the driver\n",
-		q.Bad, q.LackedFew, driver.FewMissing, q.LackedMany, q.Unasked, q.Failed, q.Slow, q.SentLate) + q.planners() + q.lacked() + q.machines(t)
+		q.Bad, q.LackedFew, driver.FewMissing, q.LackedMany, q.Unasked, q.Failed, q.Slow, q.SentLate) + q.planners() + q.lacked() + q.lateness() + q.machines(t)
 }
+
+// lateness says where the time of the late searches went, and when they were due.
+func (q *inquest) lateness() string {
+	if len(q.late.ByCause) == 0 {
+		return ""
+	}
+	text := fmt.Sprintf("%d late: %s; in %d different seconds", sum(q.late.ByCause), commonest(q.late.ByCause, listed, noRemark), len(q.late.BySecond))
+	for _, second := range most(q.late.BySecond, 3, func(second int) float64 { return float64(q.late.BySecond[second]) }) {
+		text += fmt.Sprintf(", %d at %d s", q.late.BySecond[second], second)
+	}
+	rows := "late at\t" + stateHeads + "\n"
+	for _, archive := range q.latest() {
+		node := q.cluster().Nodes[archive]
+		rows += fmt.Sprintf("%s\t%s  %s\n", node.Archive, q.state(node.Host()), commonest(q.late.ByPlanner[archive], listed, noRemark))
+	}
+	return text + "\n" + align(rows)
+}
+
+// latest returns the planners with most late searches.
+func (q *inquest) latest() []int {
+	return most(q.late.ByPlanner, listed, func(archive int) float64 { return float64(sum(q.late.ByPlanner[archive])) })
+}
+
+func noRemark(string) string { return "" }
 
 // most returns up to n keys, those with the highest positive figure first.
 func most[K cmp.Ordered, V any](all map[K]V, n int, figure func(K) float64) []K {
@@ -107,7 +132,7 @@ func (q *inquest) lacked() string {
 	rows := fmt.Sprintf("lacked, of %d\tsearches\tshelves\t%s  why; calls missed by shelves (stolen%%)\n", len(q.Lacked), stateHeads)
 	for _, archive := range most(q.Lacked, archives, func(archive int) float64 { return float64(sum(q.Lacked[archive])) }) {
 		node := q.cluster().Nodes[archive]
-		why := commonest(q.Lacked[archive], 3, func(string) string { return "" })
+		why := commonest(q.Lacked[archive], 3, noRemark)
 		if missed := q.missed[archive]; sum(missed) > 0 {
 			why += fmt.Sprintf("; %s, of %d", commonest(missed, 3, func(host string) string { return fmt.Sprintf(" (%.0f)", q.used(host).Percent(gauge.Stolen)) }), sum(missed))
 		}
@@ -147,6 +172,9 @@ func (q *inquest) machines(t *trial) string {
 	}
 	busy := func(host string) float64 { return 101 - q.used(host).Percent(gauge.Idle) }
 	show("blamed", most(blame, listed+1, func(host string) float64 { return blame[host] })...)
+	for _, archive := range q.latest() {
+		show("late", q.cluster().Nodes[archive].Host())
+	}
 	byBusy := most(q.loads, len(q.loads), busy)
 	show("busiest", byBusy[:min(len(byBusy), 3)]...)
 	show("packets", most(q.loads, 3, func(host string) float64 {

@@ -66,7 +66,7 @@ func TestAPhaseGivesItsTailAndTheTimeUntilThen(t *testing.T) {
 	}
 	times := timesOf(list, began, ended, all)
 	got := strings.Join(strings.Fields(times.phases(phase{"done", times.ready})+times.last(nil)), " ")
-	if want := "done 50 90 100 60 0 0 0 40 0 0 0 0 0.0 0.0 j took 100 s"; !strings.Contains(got, want) {
+	if want := "done 50 90 100 60 0 0 0 40 0 0 0 0 0.0 0.0 0.0 j took 100 s"; !strings.Contains(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

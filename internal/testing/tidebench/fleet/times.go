@@ -113,7 +113,7 @@ func (t *times) phases(all ...phase) string {
 	return align(rows)
 }
 
-const usageHeads = "prog%\tkern%\tnet%\tdisk%\tidle%\tstolen%\treads/s\tMB/s w\tMbit/s\tkpkt in\tout\t"
+const usageHeads = "prog%\tkern%\tnet%\tdisk%\tidle%\tstolen%\treads/s\tMB/s w\tMbit/s\tkpkt in\tout\tresent%\t"
 
 // usage gives the columns of usageHeads, for so much time of single machines.
 func usage(r gauge.Reading, in time.Duration) (text string) {
@@ -121,8 +121,8 @@ func usage(r gauge.Reading, in time.Duration) (text string) {
 		text += fmt.Sprintf("%.0f\t", r.Percent(counter))
 	}
 	seconds := max(in.Seconds(), 1e-3)
-	return text + fmt.Sprintf("%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t", r[gauge.Reads]/seconds, r[gauge.BytesWritten]/1e6/seconds, 8*r[gauge.BytesSent]/1e6/seconds,
-		r[gauge.PacketsReceived]/1e3/seconds, r[gauge.PacketsSent]/1e3/seconds)
+	return text + fmt.Sprintf("%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.1f\t", r[gauge.Reads]/seconds, r[gauge.BytesWritten]/1e6/seconds, 8*r[gauge.BytesSent]/1e6/seconds,
+		r[gauge.PacketsReceived]/1e3/seconds, r[gauge.PacketsSent]/1e3/seconds, 100*r[gauge.Resent]/max(r[gauge.Segments], 1))
 }
 
 // last says why the last servers were last.

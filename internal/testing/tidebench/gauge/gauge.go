@@ -27,6 +27,8 @@ const (
 	BytesSent // on the busiest network interface
 	PacketsSent
 	PacketsReceived
+	Segments // that TCP has sent
+	Resent   // and has sent again
 	counters
 )
 
@@ -66,6 +68,11 @@ func read(root string) (r Reading) {
 	for _, f := range table(root, "proc/net/dev") {
 		if len(f) > 10 && f[0] != "lo" {
 			r[BytesSent], r[PacketsSent], r[PacketsReceived] = max(r[BytesSent], number(f[9])), max(r[PacketsSent], number(f[10])), max(r[PacketsReceived], number(f[2]))
+		}
+	}
+	for _, f := range table(root, "proc/net/snmp") {
+		if f[0] == "Tcp" && len(f) > 12 {
+			r[Segments], r[Resent] = number(f[11]), number(f[12])
 		}
 	}
 	if group := diskGroup(root); group != "" { // as when several hosts share a kernel
