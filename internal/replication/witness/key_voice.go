@@ -39,6 +39,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	case in.kind == echo:
 		w.wards.hearDropped(&in.message)
 		w.wards.hearExtent(in.from, &in.message)
+		w.wards.hearUnaware(now, in.from, &in.message)
 		w.mover.hearEcho(in.from, &in.message)
 		w.hearRollCall(now, in.from, &in.message)
 		w.hearEcho(now, in.from, &in.message)

@@ -43,6 +43,7 @@ type closing struct {
 type lift struct {
 	roster  *roster.Roster
 	jury    []wire.NodeID
+	unaware []wire.NodeID // the members of 0.5.0
 	began   time.Duration
 	assents map[wire.NodeID]time.Duration // when each was asked for
 	askedAt time.Duration
@@ -52,7 +53,7 @@ type lift struct {
 func (d *ward) closed() bool { return d.closedIn != 0 }
 
 // wantsClosing reports whether a silent ward's listing is worth a closing. None is made that its jury could not carry,
-// since the ward's writes would then wait for those members in vain. A member of 0.5.0 could give no assent.
+// since the ward's writes would then wait for those members in vain. A member of 0.5.0 carries none.
 func (w *Wards) wantsClosing(now clock.Instant, v *view.State, d *ward) bool {
 	m, h := d.manifest, d.Stamps[header]
 	if d.closed() || w.notice.general || m == nil || !vouching.Closable(m) || !committed(h, m) || h.paired() || d.joint || len(v.Keepers.Unaware) > 0 {
@@ -107,6 +108,7 @@ func (w *Wards) stepLifts(now clock.Instant) time.Duration {
 			if v.Roster == r && l.roster != r {
 				*l = lift{roster: r, jury: placement.Jury(v, d.Owner), began: now.Mono, assents: map[wire.NodeID]time.Duration{}}
 			}
+			l.unaware = v.Keepers.Unaware
 		})
 		// Planners with an earlier roster go by another jury.
 		if l.roster != r || !w.askJury(now, d.Owner, l) || d.closedIn != r.Version() && !w.node.stored(now, r.Number) {
@@ -137,6 +139,9 @@ func (w *Wards) askJury(now clock.Instant, owner wire.NodeID, l *lift) bool {
 			if id != w.cfg.Self {
 				w.replies = append(w.replies, reply{wire.ReturnAddress{Machine: id.FirstMachine()}, message{kind: plea, about: owner, asker: w.nonce, sent: now.Mono}})
 			}
+			if slices.Contains(l.unaware, id) {
+				w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, (&message{kind: tell, asker: w.nonce, sent: now.Mono}).encode())
+			}
 		}
 		l.askedAt, l.wait = now.Mono, min(max(2*l.wait, 2*retryFirst), lookEvery)
 	}
@@ -161,9 +166,24 @@ func (w *Wards) assent(now clock.Instant, owner wire.NodeID) bool {
 
 func (w *Wards) hearAssent(now clock.Instant, from wire.NodeID, m *message) {
 	if i := w.findWard(m.about); i >= 0 && m.asker == w.nonce {
-		if l := w.state.Wards[i].lift; l != nil && l.roster != nil && l.began <= m.sent && m.sent <= now.Mono {
-			l.assents[from] = max(l.assents[from], m.sent)
+		w.state.Wards[i].lift.note(now, from, m.sent)
+	}
+}
+
+// hearUnaware takes an echo of release 0.5.0, which knows no plea, for an assent to every lift. It promises as much: its sender
+// is the only process with that key and carries nothing, and a process that follows it starts with a bar.
+func (w *Wards) hearUnaware(now clock.Instant, from wire.NodeID, m *message) {
+	if !m.knowsHomeLeases && !m.unsure && !m.beside && m.asker == w.nonce {
+		for _, d := range w.state.Wards {
+			d.lift.note(now, from, m.sent)
 		}
+	}
+}
+
+// note counts an assent, unless it was asked for before the lift began. l may be nil.
+func (l *lift) note(now clock.Instant, from wire.NodeID, asked time.Duration) {
+	if l != nil && l.roster != nil && l.began <= asked && asked <= now.Mono {
+		l.assents[from] = max(l.assents[from], asked)
 	}
 }
 
