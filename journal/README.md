@@ -258,6 +258,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [trial-of-words-and-loads](trial-of-words-and-loads.md) | The bulk import, tokenizer 5 across an upgrade, snippets, stems and the thesaurus |
 | [trial-of-pace-and-keepers](trial-of-pace-and-keepers.md) | The slower pace, fewer keepers and an upgrade, on 120 nodes and in the simulation |
 | [trial-of-cold-load-and-upkeep](trial-of-cold-load-and-upkeep.md) | Periods, cold reads and the folds of shelves under faults, and what the new order of overload costs searches |
+| [trial-of-stalls-and-losses](trial-of-stalls-and-losses.md) | Networks that turn bad, a deep buffer, and the collapses on Internet links with members down |
 | [trial-of-nights](trial-of-nights.md) | Clones, debts, queues, marks and shrunken witnesses on real processes, and why a week stays the default |
 | [trial-of-closings](trial-of-closings.md) | Closings, juries and notice under forks, old folders and an upgrade, and the model beside the code |
 | [specs](specs.md) | The code against the specifications that it relies on |

@@ -262,3 +262,12 @@ A reviewer who wrote none of these read each diff, and the seventh review's repa
 | 3b626b80, 2382f08a | Stored proofs of 0.5.0; when the RSA key is made | Stricter, since those proofs are that release's own; follows the product |
 | c5245bee | The dealing of hosts, which is no fault test | A host may have 1.5 times its share of the build, for 1.25: **looser**. The 1.25 now holds for searches and segments |
 | The cache's tests | Forecasts, and the division of memory | Ported, with more cases |
+
+## The review of stalls and losses
+
+By reading.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 96daadbf | Noisy machines hold up their packets, and `loss=` adds loss | Stricter for `noisy`. The other links draw as before. `netsim` only counts packets |
+| 2d3d0d3f | `simlink` can start a machine cold, and set the length of a halt | As strict: the defaults, the limits and the draws are the same. The harness now builds its link itself, so `Sockets.Link` is left to the other simulations |
