@@ -261,6 +261,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [trial-of-stalls-and-losses](trial-of-stalls-and-losses.md) | Networks that turn bad, a deep buffer, and the collapses on Internet links with members down |
 | [trial-of-nights](trial-of-nights.md) | Clones, debts, queues, marks and shrunken witnesses on real processes, and why a week stays the default |
 | [trial-of-closings](trial-of-closings.md) | Closings, juries and notice under forks, old folders and an upgrade, and the model beside the code |
+| [trial-of-hints-and-backlogs](trial-of-hints-and-backlogs.md) | Hints against faulty keepers and those of 0.5.0; two faults in the estimate of a planner's backlog |
 | [specs](specs.md) | The code against the specifications that it relies on |
 | [chance](chance.md) | Tests that failed by chance |
 

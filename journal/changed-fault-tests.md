@@ -271,3 +271,13 @@ By reading.
 | --- | --- | --- |
 | 96daadbf | Noisy machines hold up their packets, and `loss=` adds loss | Stricter for `noisy`. The other links draw as before. `netsim` only counts packets |
 | 2d3d0d3f | `simlink` can start a machine cold, and set the length of a halt | As strict: the defaults, the limits and the draws are the same. The harness now builds its link itself, so `Sockets.Link` is left to the other simulations |
+
+## The review of hints and backlogs
+
+By reading. Neither piece of work changed a test of `sim`, `simlink` or `.ci`.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 3db40fe7 | The planner's tests renew leases between searches | As strict. They are about proofs, and no assertion changed |
+| 9eda8e5e | `TestABacklogHasNoPriceUnlessItLasts` | **Looser,** with the rule. Backlogs that must pass are now 800 ms apart, where one clear ask had been enough. A lasting one must refuse at least 40 asks, where it was exactly 50. It must be forgotten in 1 s, for 3, which is stricter |
+| 9eda8e5e, c31f224f | A slow node's test gives the time unread; a stall reports 20 ms, for none | They follow the product, and are still exact |

@@ -96,3 +96,20 @@ They save no round, and a match must still be checked in the commoner word's pos
 - **Packing of positions from 64 on** would save 0.4 to 2.7% of the incidents, by counting.
 - Reading across gaps of 10 pages, for 6, saved 5% of the reads for 13% more bytes. A quota of 60% for expected pages gave 2.3 reads, and 85% the same as 75.
 - **The builder** has a flat profile: terms 23%, bodies 21, the generator and parser 20, and rows 9. Writing the new section is 3% of it.
+
+## At 25 billion: what to do next
+
+Real shelves made 3.7 to 4.9 reads a call, and at 2,000 searches a second the disks were at their cap. The figures above are for all asks, and over half of those read nothing. A shelf gets mostly the wide ones.
+With only those kinds, a new seed and a cache of 30%, the model has 3.1 reads an ask. **About two thirds are of hits,** each with its row, and a quarter are of `quote`'s lists. Counts are a tenth of the asks and make a fifth of the reads.
+
+| Trial | Reads an ask | Pages |
+| --- | --: | --: |
+| As it is | 3.1 | 12.2 |
+| Reading across gaps of 12, 16 or 24 pages | 3.0, 2.9, 2.9 | 14.1, 15.2, 16.9 |
+| Wider margins around a hit's row | 3.2 | 12.8 |
+| **Each ask is for at most three hits** | **2.0** | 8.0 |
+
+Hundreds of archives each read up to a page of hits, of which the search keeps one page in all. So the third that is needed lies with the planner and the head: fewer hits in a wide ask, or a floor for it, also in a count.
+The last row leaves out the second asks of archives that have more of the page, which cost a far trip. It was not built.
+
+On the one machine that we worked out, the processes that read much had 0.5 to 0.7 reads a second for each MiB of cache, so its memory was divided about as meant.
