@@ -249,3 +249,50 @@ None of 1,747 checked answers was wrong, and the check took 200 s.
 Do the cures for ten billion hold on an alliance of the same shape as sixty billion: all 1,000 archives, no mirrors, one copy, three sites, busy planners, and as many records on each machine?
 They were each measured in a model or on one machine, which has no tunnel, no capped disk and no host that takes its time. Sixty billion can be run once, so what would spoil it should show here first.
 With half of the machines, 1,000 searches a second stand for its 2,000 at keepers and members, and 2,000 test the planners and each shelf. About 270 machines for 36 minutes take 330 core-hours.
+
+## Twenty-five billion: the planners hold, and the disks and the fullest machines do not
+
+Build 3c84cc13 and corpus seed 8317, on 243 servers of 2 cores, 9 of 4 and 3 of 8, with six drivers. Twelve more machines were left out at `deal`. There were 1,000 members and 731 shelves, in three sites, on disks of 3,000 operations a second.
+It took 295 core-hours. Each figure is one run, and the changes since ten billion were not measured apart here. The machines lost 8% of their time to their hosts, where ten billion's lost 15.
+
+```sh
+tidebench hosts ... --records 25000000000 --seed 8317 --shelf-records 30000000 --shelf-copies 1 --busy-planners --spares 12 \
+  deal up load warm 70/field/500/90s 71/field/1000/1m 72/field/2000/2m 73/holdout/1000/1m check
+```
+
+### The load
+
+It took **983 s, for a limit of 461,** with no help from a person. A record took 14.1 µs in all, which evenly dealt is 648 s. `up` took 21 s, `warm` 23 and the check 143.
+
+| Seconds until | Half | 90% | The last | Programs, kernel, network, disk, idle, stolen % |
+| --- | --: | --: | --: | --- |
+| Its share was built | 722 | 794 | 971 | 62, 14, 2, 2, 14, 6 |
+| Its archives were ready | 749 | 827 | 983 | 60, 14, 2, 2, 16, 6 |
+
+The last were two machines with 0.65 of the mean speed, and the heads that waited for their pieces. The largest head, of 46 shelves, had folded 111 s after its last piece. Every archive had its word filters, and keepers had all layers.
+The disks held 3,677 GB of segments, 104 of tiers and 311 of kept layers. One machine came within 0.5 GB of being full.
+
+### The searches
+
+| Traffic | A second | Good | p50, p99 ms | Wide kinds: good, and p50 | Late | Writes | CPU ms, and reads, an ask | Reads a second on a machine | Programs, kernel, network, disk, idle, stolen % |
+| --- | --: | --: | --- | --- | --: | --: | --- | --: | --- |
+| `field`, from cold | 500 | **97.75%** | 249, 739 | 91 to 98%, 357 to 391 | 8 | 99.98% | 2.1, 8.0 | 1,188 | 10, 13, 3, 0, 65, 9 |
+| | 1,000 | **95.57%** | 251, 741 | 77 to 86%, 391 to 470 | 6 | 99.97% | 1.5, 4.9 | 1,473 | 15, 16, 4, 0, 57, 8 |
+| | 2,000 | **40.6%** | 353, 760 | 2 to 11%, 612 to 684, in both minutes | 101 | 98.2%, in both | 1.1, 3.7 | 2,665 | 27, 25, 5, 2, 33, 7 |
+| Its second minute, with no cap on disks | 2,000 | 60.6% | 357, 753 | | 122 | | 1.1, 4.2 | 2,894 | 27, 24, 5, 0, 35, 8 |
+| `holdout`, with no cap, straight after | 1,000 | **19.6%** | 449, 815 | | 334 | 96.7% | 1.5, 7.8 | 5,622 | 38, 28, 5, 0, 20, 9 |
+
+None of 2,344 checked answers was wrong. Twelve machines were profiled during the first minute at 2,000. At 155 ms of CPU for a search with its writes, these cores' limit is 3,250 a second. At 353 reads a search, **the disks' limit is 2,170.**
+
+What ten billion showed is much reduced at 500 and 1,000 a second. Wide searches take 380 ms, for 680. A search sends 0.5 retries, for 17, and 85 KB of proofs, for 177. The two runs differ in layout too, so this is no comparison in turns. What stands in the way now:
+
+1. **Reads.** A shelf makes 500 to 800 a second at 2,000 searches, of four or five pages each, with a cache of a third of its files. The mean machine was at 89% of its cap, and the fullest wanted 5,100. A wide search needs every one of them.
+2. **The fullest machines.** Two that had built fast were dealt six members and three shelves each. They were 3% idle, while the median was 33, and a third of the bad searches were blamed on them. A member costs 0.04 to 0.1 cores whatever its size.
+3. **Lateness brings more work.** At 2,000, `rare` found 115 archives eligible, for 6, since proofs came late. `subject` asked 40, for 26.
+4. **A machine that turns bad after `deal`.** At 1,000 a second one that lost 42% of its time was blamed for a third of the bad searches. With one copy nothing stands in for it.
+5. **`holdout` costs two and a half times the CPU of `field` and four times the reads,** if its figures in an overload can be trusted. Its 224 requests a search are more than these machines carry at 1,000 a second.
+
+### What follows for sixty billion
+
+Its script works, and fits: about 17 minutes of load. It has half the members on a machine, so cause 2 should be much smaller. But a wide search calls as many shelves on each machine, so we expect the disks to be near their cap at 2,000 a second.
+We expect `field` to be about 95% good at 1,000 a second, and to miss 99% at 2,000 by far unless the reads fall by a third. `holdout` will not pass at 2,000. So the trials should climb, and one should run with no cap.
