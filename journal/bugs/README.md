@@ -64,6 +64,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | After a restore, failed hand-overs and merges can fill the sound shelves | [failed-hand-overs-filled-a-shelf](failed-hand-overs-filled-a-shelf.md) |
 | A `steward init` that is killed can leave an empty key | [killed-steward-init](killed-steward-init.md) |
 | After a fork, one absent member holds up the writes of those that return | [a-lift-waits-for-all-after-a-fork](a-lift-waits-for-all-after-a-fork.md) |
+| After all have stopped in turn, the others depend more on the last | [notice-moved-all-to-the-last](notice-moved-all-to-the-last.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
 | A reset stops a node that restarted while it was pairing | [reset-amid-pairing](reset-amid-pairing.md) |
 | A merge can stop the healthy majority, or a leading mirror | [merge-reopens-too-many](merge-reopens-too-many.md) |
@@ -175,6 +176,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Witnesses and pledges
 
+- [Notice moved every ward to the last members to stop](notice-moved-all-to-the-last.md) **(open)**
 - [After a fork, a lift waits for every member](a-lift-waits-for-all-after-a-fork.md) **(open)**
 - [Amid an upgrade, witnesses closed a running member for good](an-upgrade-closed-a-running-member.md)
 - [After a reset of its witnesses, a node with a mirror takes no writes for 40 s](reset-stops-mirrored-writes.md) **(open)**

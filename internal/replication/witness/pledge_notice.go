@@ -17,8 +17,10 @@ import (
 // so it names only members that have just said that they stay.
 
 const (
-	// A node asks up to mostAsked members whether they stay. If under a third say so within surveyWait, all are taken to be stopping.
-	mostAsked, surveyWait = 24, 1500 * time.Millisecond
+	// A node asks up to mostAsked members whether they stay. All are taken to be stopping if those that say so within surveyWait
+	// stand for under a third of the voters, or if under leastRunning percent of the voters run. Members that all stop in turn would
+	// otherwise move to ever fewer, and nobody could start without the last of them.
+	mostAsked, surveyWait, leastRunning = 24, 1500 * time.Millisecond, 60
 	// moveWait is the longest that it asks its witnesses to stay, within their patience of 10 s.
 	moveWait = 8 * time.Second
 )
@@ -31,6 +33,7 @@ type mover struct {
 	asked   []wire.NodeID
 	askedAt time.Duration
 	stays   map[wire.NodeID]bool
+	running int // voters, as it began
 }
 
 // moving reports whether witnesses that have given notice are still needed.
@@ -76,7 +79,9 @@ func (mv *mover) step(w *Witness, now clock.Instant) {
 func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
 	if mv.asked == nil {
 		w.cfg.View.Read(func(v *view.State) {
-			mv.asked = w.placer.Candidates(now, v, w.roster, w.origin(), w.state.Own.p.Witnesses)
+			if mv.running = runningVoters(now, v, w.cfg.Net); 100*mv.running >= leastRunning*v.Roster.Voters() {
+				mv.asked = w.placer.Candidates(now, v, w.roster, w.origin(), w.state.Own.p.Witnesses)
+			}
 		})
 		mv.asked, mv.askedAt, mv.stays = mv.asked[:min(len(mv.asked), mostAsked)], now.Mono, map[wire.NodeID]bool{}
 		for _, id := range mv.asked {
@@ -84,7 +89,7 @@ func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
 		}
 	}
 	staying := slices.DeleteFunc(slices.Clone(mv.asked), func(id wire.NodeID) bool { return !mv.stays[id] })
-	need := max(len(mv.asked)/3, pledge.MaxWitnesses-len(kept))
+	need := max(len(mv.asked)*w.roster.Voters()/(3*max(mv.running, 1)), pledge.MaxWitnesses-len(kept))
 	unheard := 0
 	for _, id := range mv.asked {
 		if _, heard := mv.stays[id]; !heard && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
@@ -102,4 +107,14 @@ func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
 	default:
 		w.dueBy(mv.askedAt + surveyWait)
 	}
+}
+
+// runningVoters counts those that are fresh and within reach.
+func runningVoters(now clock.Instant, v *view.State, net wire.Net) (count int) {
+	for i := range v.Entries {
+		if id := wire.NodeID(i); v.Entries[i].Fresh(now) && !v.Roster.Excused(id) && net.Path(id.FirstMachine()).State != wire.Down {
+			count++
+		}
+	}
+	return count
 }

@@ -30,3 +30,30 @@ func TestAStopThatStrandsNobodyIsQuickAndChangesNoPledge(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersThatAllStopInTurnDoNotMoveToTheLastOfThem(t *testing.T) {
+	t.Parallel()
+	w := tell(t, "found size=20").World
+	var processes []*process
+	for _, n := range w.Nodes {
+		processes = append(processes, n.process)
+	}
+	pledges := func() (sum uint64) {
+		for _, p := range processes {
+			sum += p.Witness.Stats().Pledges
+		}
+		return sum
+	}
+	leave := func(nodes []*Node) {
+		for _, n := range nodes {
+			n.Leave()
+			w.Advance(time.Second)
+		}
+	}
+	leave(w.Nodes[:11])
+	w.Advance(noticeAfter)
+	before := pledges()
+	if leave(w.Nodes[11:]); pledges() != before || w.Err() != nil {
+		t.Errorf("the last nine of twenty made %d pledges; broken promise: %v", pledges()-before, w.Err())
+	}
+}
