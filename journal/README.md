@@ -283,6 +283,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [holdout-after-upkeep](holdout-after-upkeep.md) | The rate of 1,000 nodes on `holdout` against 0.5.0, and the first trial after a start |
 | [where-the-time-goes](where-the-time-goes.md) | The load and the searches of 0.5.0, on four servers within one machine |
 | [trial-of-the-page-cache](trial-of-the-page-cache.md) | The cache against 0.5.0 in small cgroups: many processes, large writes, damage and a stalled disk |
+| [trial-of-postings-and-waves](trial-of-postings-and-waves.md) | The section `postings` across releases and under damage; waves to paused and dead shelves |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.4.0 cost 1,000 nodes, a pair's writes and an import |
 | [full-size](full-size.md) | One and ten billion records, all mirrored, with the new planner and register; machines whose networks jam |
 | [versions-and-survey](versions-and-survey.md) | The fixed cost of versions, and the rate on the `survey` mix |

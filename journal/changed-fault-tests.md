@@ -281,3 +281,14 @@ By reading. Neither piece of work changed a test of `sim`, `simlink` or `.ci`.
 | 3db40fe7 | The planner's tests renew leases between searches | As strict. They are about proofs, and no assertion changed |
 | 9eda8e5e | `TestABacklogHasNoPriceUnlessItLasts` | **Looser,** with the rule. Backlogs that must pass are now 800 ms apart, where one clear ask had been enough. A lasting one must refuse at least 40 asks, where it was exactly 50. It must be forgotten in 1 s, for 3, which is stricter |
 | 9eda8e5e, c31f224f | A slow node's test gives the time unread; a stall reports 20 ms, for none | They follow the product, and are still exact |
+
+## The review of postings and waves
+
+A reviewer who wrote none of these read each diff. No fault test of the store, the index or the shelves changed.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| d5c699a5, b1afff1c | Which expected pages the cache keeps | Follows the product. It now bounds them on both sides, and requires that unused ones go. The check of a counter went with that counter |
+| d5c699a5 | The forecast of a segment; batches of terms in the builder's test | Stricter: whole extents, and the lists too. It has more cases |
+| 62a7415b | Absent ids that pass the filter | Stricter: 1 in 500, for 150 |
+| 7efae145, 16724361, 4eb3b491 | Waves to shelves | Only added. The tests before them are unchanged |

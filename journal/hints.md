@@ -1,6 +1,6 @@
 # Wide searches: hints before proofs, and large archives first
 
-**Status: current.** Every figure is from a model or a simulation. None of this has run on real machines.
+**Status: current.** Every figure is from a model or a simulation, but for those [at 25 billion](#on-real-machines-at-25-billion).
 
 ## The problem
 
@@ -106,6 +106,21 @@ We had meant to store each path's nodes together, since a cold proof reads ten p
 | Large archives at once, and not after a near floor | 1,448 calls of shelves for 1,238 at 60 ms, and under a point |
 | One word's hints after the other's | 6% fewer claims, but 81.5% good for 86.5 with slow keepers |
 | A quicker second keeper | Not built. Keepers that never halt gain only 0.2 points of `field`. Having no machine that loses 55% gains 1.5 |
+
+## On real machines at 25 billion
+
+Build 3c84cc13, on 255 servers. At 500 searches a second the four kinds had medians of 357 to 391 ms, and 91 to 98% were good. They asked 434 to 586 archives, near what the model says. Proofs were 83 KB a search.
+At 2,000 the disks were at their cap, and `subject` asked 40 for 26.
+
+- **`rare` seemed to leave 115 eligible, for 6.** A search that is refused at its start counts all 1,000, and a busy planner refused nearly all for its shelves' backlog. Its asks rose only from 2.5 to 6.7.
+- **`pan`, `sea` and `latest` seemed to ask 71 to 136.** One search in ten has a count, which asks every holder: by their eligible archives, that is up to 56, 87 and 95 of those.
+- **Late keepers bring asks.** When their proofs were overdue, all their targets were asked at the last moment. While members are behind, over 32 such targets now go on waiting for the proofs.
+  A test with keepers that take 500 ms then asks none for 199. That this caused the rise of `subject` is by reading, and **the gain in an overload is not measured.**
+
+Next, and not built:
+
+- One archive of 26 million was asked by 59% of all searches, and had no probes to serve. We did not find why. If it is a ship's, its coarse cells and its words that list no visits would give it a recent bound everywhere.
+- A search that must be complete goes on asking after a needed archive has said `busy`. It could stop once no floor can outrank that one, which would mostly spare `known` its far asks.
 
 ## What stands in the way
 

@@ -90,5 +90,6 @@ func TestWhichProofsAreBoughtWhen(t *testing.T) {
 	})
 	t.Run("false hints cost asks, and never a match", func(t *testing.T) { hintsAreNeverBelieved(t, w) })
 	t.Run("a large archive is asked early, and once", func(t *testing.T) { aLargeArchiveIsAskedEarly(t, w) })
+	t.Run("late keepers bring no asks while members are behind", func(t *testing.T) { lateKeepersBringNoAsks(t, w) })
 	t.Run("hints spare proofs", func(t *testing.T) { hintsSpareProofs(t, w) })
 }

@@ -176,3 +176,35 @@ func aLargeArchiveIsAskedEarly(t *testing.T, w *world) {
 		t.Errorf("it was asked %d times", o.asks)
 	}
 }
+
+// lateKeepersBringNoAsks has every keeper take 500 ms. That is past the last moment for an ask of a distant member.
+func lateKeepersBringNoAsks(t *testing.T, w *world) {
+	w.t = t
+	asks := func(behind bool) (n int) {
+		w.now = w.now.Add(time.Minute)
+		w.spread(3, 200*ms)
+		if behind {
+			w.lateWord()
+		}
+		for _, o := range w.owners {
+			o.alter, o.asks, o.delay = nil, 0, 500*ms
+		}
+		r, _ := w.search(w.pageOf("skua", false))
+		if behind {
+			wantMissing(t, r, coverage.Complete)
+		}
+		for _, o := range w.owners {
+			o.delay = 0
+		}
+		for _, l := range w.mail {
+			req, err := ask.ParseRequest(l.body)
+			must(t, err)
+			n += one(req.Op == ask.OpSearch)
+		}
+		w.now = w.now.Add(time.Minute)
+		return n
+	}
+	if calm, behind := asks(false), asks(true); calm < 50 || behind > 2 {
+		t.Errorf("%d were asked, and %d while members were behind", calm, behind)
+	}
+}

@@ -22,7 +22,8 @@ type outlook struct {
 	// sparing says that many wait for proofs, and those that have come left few likely ones.
 	sparing bool
 	// wide says that the floor spares so few, even by their hints, that a higher one is not worth waiting for.
-	wide bool
+	wide     bool
+	strained bool // see prober.strains
 }
 
 // latest returns when a target must be asked. If it is likely to be needed, that leaves time for a retry. Otherwise, and
@@ -33,6 +34,8 @@ func (a *asker) latest(p prospect, floor int64, o outlook) time.Duration {
 	last := s.Ends - trip - min(tuned.Turnaround, a.Deadline/4) - 2*a.lag - time.Duration(one(p.halts))*wire.HaltTime
 	switch {
 	case p.inquiries > 0 && s.Began+trip+a.prices.TimeToAsk(a.queue.unready) >= s.Ends: // only a proof can help
+		return never
+	case p.inquiries > 0 && o.strained && (o.sparing && !a.nearlyCertain(p.target) || p.doubted(floor)):
 		return never
 	case p.inquiries > 0 && (p.doubted(floor) || p.tests > 0 && len(p.hints) > 0):
 		return last
@@ -126,6 +129,7 @@ func (a *asker) mayBeWide() bool {
 // takeDue takes the targets whose latest times have come out of the queue, and sets when the next one's will.
 func (a *asker) takeDue(now time.Duration, floor int64) []prospect {
 	o := a.survey(floor)
+	o.strained = a.prober.strains(now, a.queue.unready)
 	a.dueAt = never
 	return a.queue.take(floor, a.queue.left(), func(p prospect, ahead int) bool {
 		at := a.latest(p, floor, o)

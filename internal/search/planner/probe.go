@@ -94,10 +94,18 @@ func (p *prober) hedge(now time.Duration) {
 			p.probe(now, i, k)
 		case q.waiting > 0 && now < p.screeningEnds():
 			q.hedgeAt = p.screeningEnds()
+		case q.waiting > 0 && now < p.deadline && (q.tests || q.hinting != manifest.NoHints) && p.strains(now, len(q.targets)):
+			q.hedgeAt = p.deadline
 		default:
 			p.resolve(q)
 		}
 	}
+}
+
+// strains reports whether so many targets must go on waiting for their proofs, however late those are. While members are behind,
+// as many asks at the last moment would not all be answered, and would put them further behind.
+func (p *prober) strains(now time.Duration, targets int) bool {
+	return p.hints && targets > tuned.FewUnready && p.ticket.control.OthersAreBehind(now)
 }
 
 // nextHedge returns when an inquiry will next be overdue.
