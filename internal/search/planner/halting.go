@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/admission"
 )
 
 // Admission reacts to each long wait as to the start of an overload: it refuses searches, and ends the others early by up to two
@@ -36,8 +37,10 @@ func (p *Planner) habitAt(now time.Duration, line wire.Path) habit {
 	return habit{borne: control.MerelyStalls(now)}
 }
 
-// readsFirst reports whether a step that is so late should wait for readTime.
-func (h *habit) readsFirst(late time.Duration) bool {
-	h.read = h.borne && !h.read && late > halted
+// readsFirst reports whether a step that is so late should wait for readTime. In an overload that has begun since the
+// search did, it would then be as late again.
+func (j *job) readsFirst(now, late time.Duration) bool {
+	h := &j.habit
+	h.read = !h.read && late > halted && (h.halts || h.borne && late < admission.Target && j.ticket.control.MerelyStalls(now))
 	return h.read
 }

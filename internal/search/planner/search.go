@@ -147,7 +147,7 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 		s.plan.refused = true
 		return 0, true
 	}
-	if s.job.habit.readsFirst(now.Mono - s.due) {
+	if s.job.readsFirst(now.Mono, now.Mono-s.due) {
 		return readTime, false
 	}
 	if s.calls.deliver(now.Mono); s.handover != nil && s.handover.result != nil {
