@@ -43,19 +43,25 @@ type backlog struct {
 
 func (b *backlog) share(now time.Duration) float64 { return b.rate(now, backlogMemory) }
 
-// waitedLocked notes a wait that has just ended, as far as no other has covered its time. A wait that most near members have
-// too is left to the alliance's price. One pause, however long, does not fill the share.
-func (c *Controller) waitedLocked(now, wait time.Duration) {
+// add notes a wait that has just ended, as far as no other has covered its time. One pause, however long, does not fill the share.
+func (b *backlog) add(now, wait, least time.Duration) {
+	if wait <= least {
+		b.cleared = true
+	} else if now > b.noted {
+		fresh := min(wait, now-b.noted, stillness)
+		b.fading.add(now, backlogMemory, -math.Expm1(-float64(fresh)/float64(backlogMemory))*backlogMemory.Seconds())
+	}
+}
+
+// waitedLocked notes how long some work has waited for a core or the line, and how long in all, with the queue of asks, the disk and
+// the shelves. Fewer searches at this node would shorten only the first. A wait that most near members have too is left to the alliance's price.
+func (c *Controller) waitedLocked(now, unread, all time.Duration) {
 	least := brief
 	if !c.distance.distant.Load() {
 		least = min(max(brief, 2*c.median), ownTarget)
 	}
-	if b := &c.backlog; wait <= least {
-		b.cleared = true
-	} else if now > b.noted {
-		fresh := min(wait, now-b.noted, stillness)
-		b.add(now, backlogMemory, -math.Expm1(-float64(fresh)/float64(backlogMemory))*backlogMemory.Seconds())
-	}
+	c.entry.unread.add(now, unread, least)
+	c.backlog.add(now, all, least)
 }
 
 // KeepsUp reports whether the node works off its backlogs, so that their waits are no reason to refuse an ask. No node

@@ -139,3 +139,19 @@ func TestAnOverloadedPlannerKeepsItsGoodput(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitsForTheDiskOrTheShelvesRefuseNoSearchOfAPlannersOwn(t *testing.T) {
+	for delay, priced := range map[Delay]bool{{Disk: 200 * ms, Common: 200 * ms}: false, {Unread: 200 * ms}: true} {
+		b := newBench(1000)
+		b.AdmitAsk(b.now, 0, Delay{}, 0)
+		for range 5000 {
+			b.now += ms
+			b.AdmitAsk(b.now, 0, delay, 0)
+			b.Sent(b.now)
+			b.EntryPrice(b.now)
+		}
+		if price := b.EntryPrice(b.now); price > 0 != priced || b.KeepsUp(b.now) {
+			t.Errorf("%+v: the price is %.1f, and keeping up is %v", delay, price, b.KeepsUp(b.now))
+		}
+	}
+}

@@ -75,11 +75,11 @@ func New(self wire.NodeID, members func() int) *Controller {
 	return c
 }
 
-// note takes one wait of any kind. Lag and wait include means over all messages, and exact is of this piece of work alone.
-func (c *Controller) note(now, lag, wait, exact time.Duration) {
+// note takes one wait of any kind. Lag and wait include means over all messages, and the last two are of this piece of work alone, as for waitedLocked.
+func (c *Controller) note(now, lag, wait, unread, all time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waitedLocked(now, exact)
+	c.waitedLocked(now, unread, all)
 	most := c.all.add(now, wait)
 	c.waits.Add(now, min(wait, most))
 	c.lag = min(lag, most)
@@ -91,7 +91,7 @@ func (c *Controller) note(now, lag, wait, exact time.Duration) {
 func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) bool {
 	c.passage.noteSearch(now)
 	lag += queued.Disk
-	c.note(now, lag, lag+queued.Common, max(queued.Unread, queued.Common)+queued.Disk)
+	c.note(now, lag, lag+queued.Common, queued.Unread, max(queued.Unread, queued.Common)+queued.Disk)
 	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.MerelySlow(now) || c.KeepsUp(now))
 }
 
@@ -99,7 +99,7 @@ func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) boo
 func (c *Controller) SearchWaited(now, lag, waited time.Duration) {
 	c.TurnWaited(now, waited)
 	wait := max(lag, waited)
-	c.note(now, lag, wait, waited)
+	c.note(now, lag, wait, waited, waited)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wait = max(wait, c.transits.own(now))
@@ -217,7 +217,7 @@ func (c *Controller) AskTooLate(now, waited, budget time.Duration) bool {
 	}
 	c.passage.noteSearch(now)
 	c.longest.add(now, min(waited, maxWait))
-	if c.note(now, waited, waited, waited); waited < budget && (c.MerelySlow(now) || c.KeepsUp(now)) {
+	if c.note(now, waited, waited, waited, waited); waited < budget && (c.MerelySlow(now) || c.KeepsUp(now)) {
 		return false
 	}
 	c.mu.Lock()

@@ -25,6 +25,7 @@ const (
 // entry is the packets of a node's own searches. A request and a short reply count as one.
 type entry struct {
 	caused, received fading
+	unread           backlog // of the waits that they can cause
 	allowance        float64 // a second
 	stepped          time.Duration
 }
@@ -47,16 +48,16 @@ func (c *Controller) Replied(now time.Duration, from wire.NodeID, bytes int, del
 	if c.transits.hear(now, from, delay); delay > brief {
 		delay = min(delay, c.transits.own(now))
 	}
-	c.waitedLocked(now, delay)
+	c.waitedLocked(now, delay, delay)
 }
 
 // EntryPrice returns the price of beginning a search here, beside that of Quote. It does not bind one that has begun.
 func (c *Controller) EntryPrice(now time.Duration) Price {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e, over := &c.entry, c.backlog.share(now)-planningFrom
+	e, over := &c.entry, c.entry.unread.share(now)-planningFrom
 	e.allowance, e.stepped = e.allowance*math.Exp(-adaptation*over*min(max(now-e.stepped, 0), backlogMemory).Seconds()), max(now, e.stepped)
-	if now-c.backlog.noted >= peakMemory {
+	if now-e.unread.noted >= peakMemory {
 		e.allowance = math.Inf(1)
 	} else if over > 0 {
 		e.allowance = max(min(e.allowance, e.received.rate(now, backlogMemory)*math.Exp(adaptation*(fullyUsed-planningFrom-over))), leastAllowance)
