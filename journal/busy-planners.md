@@ -67,7 +67,9 @@ Without the distance it completed 575 of 800 for 628, with a p99 of 45 ms for 29
 
 - **A price that follows the share directly** swung every two seconds, and the portals completed 8 to 20 of 150.
 - **Counting waits only from 50 ms** gave 183 good for 271.
-- **Trusting the share alone** made 6 to 20 replies late in `few slow`, at the onset. A wait of over 80 ms that stands for 100 now ends the lenience. At 200, one of its two seeds still had two late replies, from processes that got no turn for 700 ms, so that plant passes narrowly.
+- **Trusting the share alone** made 6 to 20 replies late in `few slow`, at the onset. A wait of over 80 ms that stands for 100 now ends the lenience.
+- **Letting any late step stand back, so that replies are read first,** left one or two late in some runs of that plant, since the step then waited its turn twice. It now does so only after a short wait. At each onset about six replies still come within 100 ms after the deadline, where none did.
+- **Counting the waits for disks and shelves** towards the price of entry. Among 25 billion records, a head that was also the busiest planner completed 19 of 1,200 searches, with a lag of 0.2 ms, because its shelves' disks were full. Only a unit test shows the cure.
 
 ### All machines at once
 
@@ -101,5 +103,6 @@ So steady writes lose seven points. We did not protect a node's usual rate inste
 ## What stands in the way
 
 - A refusal costs about 0.4 ms, most of it HTTP. No price helps a node that cannot afford that.
+- In that run, one archive of 25 million records got 1,185 requests a second, on two cores that it shared with five members, and could answer 211. Its `busy` was true, and spoiled a tenth of all searches. Machines must be dealt by the asks to expect.
 - The alliance's price still swings, with a period of 0.75 s, at the onset of an overload.
 - **Loads into all archives still spoil searches.** Nothing was changed for them. A load that is let in runs to its end, and its merges have no price, so it must be paced inside the store.
