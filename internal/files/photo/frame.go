@@ -46,10 +46,27 @@ var errHeader = errors.New("its header is not valid")
 
 func readFrame(file []byte) (*frame, error) {
 	f := new(frame)
-	for rest := file; ; {
-		at := bytes.IndexByte(rest, 0xff) // some programs leave stray bytes
-		if at < 0 || len(rest) < at+4 {
+	for {
+		marker, segment, rest, ok := nextSegment(file)
+		if !ok {
 			return nil, io.ErrUnexpectedEOF
+		}
+		if err := f.readSegment(marker, segment); err != nil {
+			return nil, err
+		}
+		if file = rest; marker == startOfScan {
+			f.scan = rest
+			return f, nil
+		}
+	}
+}
+
+// nextSegment passes over pixels, and the stray bytes that some programs leave. It reports false if no whole segment follows.
+func nextSegment(rest []byte) (marker byte, segment, _ []byte, ok bool) {
+	for {
+		at := bytes.IndexByte(rest, 0xff)
+		if at < 0 || len(rest) < at+4 {
+			return 0, nil, nil, false
 		}
 		marker, length := rest[at+1], int(binary.BigEndian.Uint16(rest[at+2:]))
 		if marker == 0 || marker == 0xff || firstRestart <= marker && marker <= startOfImage { // these have no segment
@@ -57,16 +74,21 @@ func readFrame(file []byte) (*frame, error) {
 			continue
 		}
 		if rest = rest[at+2:]; length < 2 || length > len(rest) {
-			return nil, io.ErrUnexpectedEOF
+			return 0, nil, nil, false
 		}
-		if err := f.readSegment(marker, rest[2:length]); err != nil {
-			return nil, err
-		}
-		if rest = rest[length:]; marker == startOfScan {
-			f.scan = rest
-			return f, nil
+		return marker, rest[2:length], rest[length:], true
+	}
+}
+
+// scans counts those of the picture, and none of what a phone may have put after it.
+func (f *frame) scans() int {
+	n := 1
+	for marker, _, rest, ok := nextSegment(f.scan); ok && marker != endOfImage; marker, _, rest, ok = nextSegment(rest) {
+		if marker == startOfScan {
+			n++
 		}
 	}
+	return n
 }
 
 func (f *frame) readSegment(marker byte, s []byte) error {

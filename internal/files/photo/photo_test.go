@@ -116,6 +116,17 @@ func TestADamagedOrHugePictureIsOneFault(t *testing.T) {
 	}
 }
 
+func TestAPictureOfEndlessScansIsRefused(t *testing.T) {
+	file, err := os.ReadFile("testdata/progressive.jpg")
+	check(t, err)
+	end := len(file) - 2
+	more := bytes.Repeat(file[bytes.LastIndex(file, []byte{0xff, startOfScan}):end], maxScans)
+	_, faults := read(t, Options{Undated: true}, map[string][]byte{"1.jpg": slices.Concat(file[:end], more, file[end:]), "2.jpg": slices.Concat(file, []byte{0, 2}, more)})
+	if faults[1] == nil || !strings.Contains(faults[1].Error(), "scans") || faults[2] != nil {
+		t.Errorf("the faults are %v", faults)
+	}
+}
+
 // samples were written by libjpeg-turbo's cjpeg, in the ways that their names say, of one drawn picture.
 func samples(t testing.TB) (files [][]byte) {
 	paths, err := filepath.Glob("testdata/*.jpg")

@@ -17,6 +17,8 @@ const (
 	thumbnailSide, leastSide = 320, 240
 	// thumbnailBytes keeps a record within a spreadsheet's cell of 32,767 characters.
 	thumbnailBytes = 20_000
+	// maxScans is ten times what a progressive picture usually has. A scan of a few bytes costs a pass over all its pixels.
+	maxScans = 100
 )
 
 // shrink returns a picture at the size of its thumbnail. It takes what it needs from a budget of maxDecoded bytes.
@@ -30,6 +32,8 @@ func shrink(ctx context.Context, file []byte, memory *semaphore.Weighted) (*imag
 	switch {
 	case f.isPlain() && max(f.width, f.height) >= 8*leastSide:
 		decode, need = f.eighth, need/64
+	case f.progressive && f.scans() > maxScans:
+		return nil, fmt.Errorf("it has over %d scans, which would take too long to decode", maxScans)
 	case f.progressive:
 		need *= 5
 	case !f.isPlain():
