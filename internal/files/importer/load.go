@@ -187,6 +187,9 @@ func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report 
 		report.Refusal, err = p.inheritSetting(ctx)
 	}
 	if err == nil && report.Refusal == nil {
+		report.Refusal, err = p.hiddenElsewhere(ctx)
+	}
+	if err == nil && report.Refusal == nil {
 		report.Refusal, err = p.askForGuard(ctx)
 	}
 	if err == nil && report.Refusal != nil && !l.DryRun {

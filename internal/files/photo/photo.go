@@ -41,10 +41,11 @@ type Folder struct {
 // IsAt reports whether a path is that of a folder, or is named as a JPEG.
 func IsAt(path string) bool {
 	info, err := os.Stat(path)
-	return err == nil && (info.IsDir() || isJPEG(path))
+	return err == nil && (info.IsDir() || IsJPEG(path))
 }
 
-func isJPEG(name string) bool {
+// IsJPEG reports whether a file is named as one.
+func IsJPEG(name string) bool {
 	extension := strings.ToLower(filepath.Ext(name))
 	return extension == ".jpg" || extension == ".jpeg"
 }
@@ -61,7 +62,7 @@ func List(path string) (*Folder, error) {
 		case hidden && entry.IsDir():
 			return fs.SkipDir
 		case err != nil, hidden, entry.IsDir():
-		case isJPEG(at):
+		case IsJPEG(at):
 			at, err = filepath.Rel(root, at)
 			f.Names = append(f.Names, filepath.ToSlash(at))
 		default:

@@ -94,6 +94,27 @@ func TestASyncKeepsTheRecordOfADamagedPhotograph(t *testing.T) {
 	wantText(t, importAt(t, n, 1, filepath.Join(dir, "pier.jpg")), "(pier.jpg): the picture is damaged")
 }
 
+func TestAHiddenPhotographIsNotPublishedUnderAnotherPath(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	n, dir := clustertest.Start(t, 1).Nodes[0], album(t)
+	importAt(t, n, 0, "--visibility", "own", filepath.Join(dir, "day 1"))
+	wantText(t, importAt(t, n, 1, dir), bluff, "--visibility own")
+	pictureAt(t, http.StatusNotFound, n.URL, "", n, bluff)
+
+	// It is also known by its picture if it comes, under another name, into a source that is public.
+	clustertest.Check(t, os.RemoveAll(filepath.Join(dir, "day 1")))
+	importAt(t, n, 0, dir)
+	writeFile(t, filepath.Join(dir, "copy.jpg"), photograph("Renamed", 1))
+	wantText(t, importAt(t, n, 1, "--sync", dir), "copy.jpg", "--visibility own")
+	pictureAt(t, http.StatusNotFound, n.URL, "", n, "copy.jpg")
+
+	importAt(t, n, 0, "--visibility", "public", dir)
+	wantText(t, importAt(t, n, 0, "--sync", dir), "2 unchanged")
+	pictureAt(t, http.StatusOK, n.URL, "", n, "copy.jpg")
+}
+
 func TestAnyOtherInlineAssetIsServedAsItWasWritten(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
