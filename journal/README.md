@@ -255,6 +255,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [trial-of-the-builder](trial-of-the-builder.md) | The one builder, its parser and its byproducts against 916b90f9: cases and differences |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests changed with the new formats, and which are weaker for it |
 | [trial-of-imports](trial-of-imports.md) | Held-back rows across releases, structures in cells, and stars |
+| [trial-of-pictures-and-followers](trial-of-pictures-and-followers.md) | Photographs, suggestions, weights and followers against hidden records, damage and restores |
 | [trial-of-words-and-loads](trial-of-words-and-loads.md) | The bulk import, tokenizer 5 across an upgrade, snippets, stems and the thesaurus |
 | [trial-of-pace-and-keepers](trial-of-pace-and-keepers.md) | The slower pace, fewer keepers and an upgrade, on 120 nodes and in the simulation |
 | [trial-of-cold-load-and-upkeep](trial-of-cold-load-and-upkeep.md) | Periods, cold reads and the folds of shelves under faults, and what the new order of overload costs searches |

@@ -292,3 +292,14 @@ A reviewer who wrote none of these read each diff. No fault test of the store, t
 | d5c699a5 | The forecast of a segment; batches of terms in the builder's test | Stricter: whole extents, and the lists too. It has more cases |
 | 62a7415b | Absent ids that pass the filter | Stricter: 1 in 500, for 150 |
 | 7efae145, 16724361, 4eb3b491 | Waves to shelves | Only added. The tests before them are unchanged |
+
+## The review of the judge of relevance
+
+A reader who wrote none of these read every change to the judge, the oracle, the recorder and the nemesis since 48367c3d.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 97120297 | A page is held to the weights that its reply gives | Stricter. The former check still runs on every page. A reply with no weights gets only that, and as before nothing here compares the weights with those of one index |
+| 041c92ba | The scan keeps one entry of a map at hand | As strict. Only `place` writes that map, and it renews the copy |
+| 6f6e7af8 | The nemesis gains `--absences` | As strict. No other mode or draw changes |
+| e41d1818, 12ebb9d2 | The planner's tests of weights | **Looser,** with the promise: within 0.05 where they were exact, unless at most 32 archives all answer. An absent archive with no match must now not be missing, which the removed known issue asked |

@@ -60,6 +60,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | A node that is killed during a bulk load spoils searches for words | [down-node-spoiled-words](down-node-spoiled-words.md) |
 | A down archive spoils every first page by relevance | [weights-without-a-member](weights-without-a-member.md) |
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
+| A progressive JPEG with restart markers is refused | [progressive-with-restarts](progressive-with-restarts.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
 | After a restore, failed hand-overs and merges can fill the sound shelves | [failed-hand-overs-filled-a-shelf](failed-hand-overs-filled-a-shelf.md) |
 | A `steward init` that is killed can leave an empty key | [killed-steward-init](killed-steward-init.md) |
@@ -517,6 +518,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Hidden records
 
+- [A hidden photograph was published under another path](hidden-photograph-under-another-path.md)
 - [The log named a purged record](log-named-a-purged-record.md)
 - [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md) **(open)**
 - [A boat's embargo ended a shore's hiding](returning-row-under-an-embargo.md)
@@ -682,6 +684,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Reading files
 
+- [A progressive JPEG with restart markers is called damaged](progressive-with-restarts.md) **(open)**
 - [Other inputs got past the fixes to imports and commands](other-inputs-of-the-same-kinds.md) **(open)**
 - [Stand-in dates were guessed, and NaN was a word](stand-in-dates.md) **(open)**
 - [A workbook's hemisphere was dropped with its number format](hemisphere-in-a-format.md)
