@@ -303,3 +303,17 @@ A reader who wrote none of these read every change to the judge, the oracle, the
 | 041c92ba | The scan keeps one entry of a map at hand | As strict. Only `place` writes that map, and it renews the copy |
 | 6f6e7af8 | The nemesis gains `--absences` | As strict. No other mode or draw changes |
 | e41d1818, 12ebb9d2 | The planner's tests of weights | **Looser,** with the promise: within 0.05 where they were exact, unless at most 32 archives all answer. An absent archive with no match must now not be missing, which the removed known issue asked |
+
+## The review of closings, simulated links and allocations
+
+A reviewer who wrote none of these read every change to `sim`, `simlink`, `netsim`, `.ci` and the witnesses' tests from 48367c3d to 2a2bdc98. The verdicts rest on reading.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| 6f6e7af8 | The end of a seed kills a node that is still stopping; `.ci/skips.tsv` allows `needs -off` | As strict. Only the new kind of seed has such nodes, and the skipped test only measures |
+| 6f6e7af8, 3b013f46, dd9a3908 | A kind of seed, stories, a round of `nemesis`, and seeds that once failed | Only added. No budget changed, and the earlier kinds draw as before |
+| e41d1818 | Followers with narrow conditions | Only added. The earlier followers have the same two searches |
+| 2d3d0d3f | The farm's halt is a field; a machine can start cold; `netsim` counts packets | As strict. The halt is still 100 ms, and a usual start does the same steps |
+| 041c92ba | The oracle keeps its first page by time in a field | As strict. `place` is the only writer of that page, and sets the field each time |
+| e21abd63 | Three tests take the least of ten counts of allocations, for the mean | The limits are the same. **A little looser**, as declared: an allocation that only some runs make now passes. Each test is about what every run allocates. Left |
+| 0e8f98b3, 2a2bdc98 | Two tests of fixes, and a known outage | Only added, by this reviewer |

@@ -1,6 +1,6 @@
 # Ruling a member out after its witnesses have gone
 
-**Status: current.** [The manual](../docs/pledges.md#long-absences) has the rules. Nobody but their author has tried to break them yet.
+**Status: current.** [The manual](../docs/pledges.md#long-absences) has the rules. [A trial](trial-of-closings.md) found three faults that stop writes.
 
 ## The problem
 
