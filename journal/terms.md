@@ -59,8 +59,9 @@ A node closes nobody once its survey finds that nearly all are stopping, but som
 - `seeds.TestAbsences`: 598 seeds, with clones, copies and forks. `experiments/planted/closings.py` has the faults of the code. The first stories caught none of those against safety: their witnesses were cut off, and so refused writes anyway.
 - `tidebench nemesis --absences --nodes 24 --rounds 2` held every promise. An earlier run, beside compilers on the same three cores, had six late replies in stalls of the machine, and no wrong one.
 
-## Two seeds that others' changes turned up
+## Seeds that other changes turned up
 
+- `TestMixed` 57: a node was refilled from a mirror that had gone back to the very end of a register. It reported a loss, and kept that up after it had fetched the next register, which a restart would have accepted. It now checks again.
 - `TestCopies` 242: a witness that has rebooted drops appends for 10 s, and its ward stopped just before its next retry. It now keeps one, and stores that when the wait ends.
 - `TestSeeds` 1022752 healed, but took 162,000 events of the 150,000 allowed, with 646 starts among 29 members. A starting node asked its witnesses every second while it waited for others, and now does every 2 s.
   That saves 2.8% of the events of 100 seeds. The seed also takes another course now, so its 97,000 show no cure: such a history can still exceed the budget.

@@ -66,7 +66,8 @@ func (w *Witness) closedAt(p position) bool {
 // retractLoss starts the check again if all that the disk was found to lack is what its mirror had shown, or the end of a
 // register, and it has since fetched that.
 func (w *Witness) retractLoss(now clock.Instant) {
-	if w.phase != lost || w.mirrored == 0 && !w.closedAt(w.missing) || w.inherited() || w.mirrored > w.cfg.Store.Seq() {
+	passed := w.missing.nonce != inRegister && w.registerHas(w.missing) && w.missing.namesEntryOf(w.cfg.Store) // a later register has begun from that end
+	if w.phase != lost || w.mirrored == 0 && !w.closedAt(w.missing) && !passed || w.inherited() || w.mirrored > w.cfg.Store.Seq() {
 		return
 	}
 	w.phase, w.mirrored = checking, 0
