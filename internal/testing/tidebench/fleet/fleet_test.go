@@ -3,6 +3,7 @@ package fleet
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/testing/tidebench/gauge"
 	"tidewater/internal/testing/tidebench/hosts"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 func TestBadStepsAreRefused(t *testing.T) {
@@ -47,6 +49,15 @@ func TestAPartIsHandedOutAgainAndCountsOnce(t *testing.T) {
 	s.next(scanned{1, []byte{1}})
 	if next := s.next(scanned{1, []byte{1}}); next != -1 || len(s.shares) != 2 {
 		t.Error(next, len(s.shares))
+	}
+}
+
+func TestOnlyANewMachinesArchivesWithoutMirrorsCountAsEmptied(t *testing.T) {
+	list, all := []hosts.Host{{Name: "filled"}, {Name: "new"}, {Name: "lost"}}, make([]seen, 3)
+	all[0].Filled = true
+	nodes := []testbed.Node{{URL: "http://filled:1"}, {URL: "http://new:1"}, {URL: "http://new:2", MirrorURL: "http://filled:2"}, {URL: "http://lost:1"}}
+	if got := emptied(nodes, list, all, []string{"lost"}); !slices.Equal(got, []int{1}) {
+		t.Errorf("got %v", got)
 	}
 }
 

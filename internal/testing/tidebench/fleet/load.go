@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/testing/tidebench/gauge"
+	"tidewater/internal/testing/tidebench/hosts"
 	"tidewater/internal/testing/tidebench/load"
 	"tidewater/internal/testing/tidebench/sorted"
 	"tidewater/internal/testing/tidebench/testbed"
@@ -38,13 +39,38 @@ func (m *machine) load(ctx context.Context, step string) error {
 		ended.Text = m.loadTable(ctx, began, ended, all)
 		return nil
 	}}
-	ended, err := m.end(ctx, step, at, func(ctx context.Context, ready func(bool)) error { return m.fill(ctx, began.Loading, ready) })
+	_, err = m.end(ctx, step, at, func(ctx context.Context, ready func(bool)) error { return m.fill(ctx, began.Loading, ready) })
 	if err != nil {
 		return err
 	}
 	m.loader.Store(nil)
 	debug.FreeOSMemory() // for the page cache
-	return m.cluster().SetLoaded(m.Alliance.Corpus, testbed.Load{Loaded: ended.At, Unloaded: ended.Unloaded})
+	return m.noteLoaded()
+}
+
+// noteLoaded tells the oracle when the load ended, and which archives may lack records: those that it left, and any that
+// were emptied between then and the first trial.
+func (m *machine) noteLoaded() error {
+	ended := m.marks.latest("load", ends)
+	unloaded := ended.Unloaded
+	if trials := m.trials(begins); trials != nil {
+		unloaded = slices.Compact(slices.Sorted(slices.Values(slices.Concat(unloaded, trials[0].Emptied))))
+	}
+	return m.cluster().SetLoaded(m.Alliance.Corpus, testbed.Load{Loaded: ended.At, Unloaded: unloaded})
+}
+
+// emptied returns the archives that have begun again with no records, on machines that have taken part in no load.
+func emptied(nodes []testbed.Node, list []hosts.Host, all []seen, lost []string) (archives []int) {
+	isNew := map[string]bool{}
+	for i, h := range list {
+		isNew[h.Name] = !all[i].Filled && !slices.Contains(lost, h.Name)
+	}
+	for archive, n := range nodes {
+		if isNew[n.Host()] && n.MirrorURL == "" {
+			archives = append(archives, archive)
+		}
+	}
+	return archives
 }
 
 // planLoad chooses the archives. A further try has those that the last left unloaded, and those that had anything on a machine
@@ -221,15 +247,14 @@ func (m *machine) loadTable(ctx context.Context, began, ended *mark, all []seen)
 	text.WriteString(t.byMinute(began.At, ended.At, "", func(int, gauge.Reading) string { return "" }))
 	text.WriteString(m.headsTable(all))
 	if len(ended.Unloaded) > 0 {
-		var names []string
 		var size int64
 		c, _, _ := m.cluster().Corpus() // the load has read it
 		for _, archive := range ended.Unloaded {
-			if names = append(names, m.cluster().Nodes[archive].Archive); c != nil {
+			if c != nil {
 				size += c.Members[archive].Size
 			}
 		}
-		fmt.Fprintf(&text, "NOT LOADED WHOLE: %s, with %.2f%% of the records\n", some(names), 100*float64(size)/records)
+		fmt.Fprintf(&text, "NOT LOADED WHOLE: %s, with %.2f%% of the records\n", some(m.namesOf(ended.Unloaded)), 100*float64(size)/records)
 	}
 	var waiting []int
 	for _, s := range t.servers {

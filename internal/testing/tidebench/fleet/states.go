@@ -31,10 +31,7 @@ func (m *machine) states(ctx context.Context, archives []int) string {
 	archives = slices.Compact(slices.SortedFunc(slices.Values(archives), func(a, b int) int {
 		return cmp.Or(len(nodes[b].Shelves)-len(nodes[a].Shelves), a-b)
 	}))
-	var names []string
-	for _, archive := range archives {
-		names = append(names, nodes[archive].Archive)
-	}
+	names := m.namesOf(archives)
 	lines := make([]string, min(len(archives), listed))
 	var asking sync.WaitGroup
 	for i := range lines {
@@ -49,6 +46,13 @@ func (m *machine) states(ctx context.Context, archives []int) string {
 	}
 	asking.Wait()
 	return some(names) + "\n" + strings.Join(lines, "")
+}
+
+func (m *machine) namesOf(archives []int) (names []string) {
+	for _, archive := range archives {
+		names = append(names, m.cluster().Nodes[archive].Archive)
+	}
+	return names
 }
 
 // serveState describes an archive of this machine in one line.

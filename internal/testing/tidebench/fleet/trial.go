@@ -23,6 +23,7 @@ type trial struct {
 	Plan    driver.Plan
 	Drivers []string         // by share
 	Lost    map[string]int32 // as in driver.Standard
+	Emptied []int            // archives whose machines were replaced between the load and the first trial
 }
 
 // A tally counts one driver's searches of a minute, for the status.
@@ -50,9 +51,12 @@ func (m *machine) trial(ctx context.Context, s Step) error {
 	if err != nil {
 		return err
 	}
+	if err := m.noteLoaded(); err != nil {
+		return err
+	}
 	t := began.Trial
 	at := meeting{deadline: t.from().Add(t.Plan.Duration + time.Minute + m.Patience), over: func() bool { return m.driversAreAt(s.Name + ends) }, decide: func(ended *mark, all []seen) error {
-		ended.Trial = &trial{t.Plan, t.Drivers, map[string]int32{}}
+		ended.Trial = &trial{t.Plan, t.Drivers, map[string]int32{}, t.Emptied}
 		for i, h := range m.Hosts {
 			// A machine that fell silent too late to count as lost has spoiled searches all the same.
 			if heard := all[i].heard; !h.Driver && !m.isSpare(i) && (slices.Contains(ended.Lost, h.Name) || time.Since(heard) > m.Patience/2) {
@@ -81,6 +85,9 @@ func (m *machine) planTrial(s Step, began *mark, all []seen) error {
 		if h.Driver && all[i].At == began.Name && !slices.Contains(began.Lost, h.Name) {
 			t.Drivers = append(t.Drivers, h.Name)
 		}
+	}
+	if m.trials(begins) == nil {
+		t.Emptied = emptied(m.cluster().Nodes, m.Hosts, all, began.Lost)
 	}
 	notice := max(time.Second+4*m.beat(), time.Until(loaded.At.Add(m.Settle-t.Plan.Warmup)))
 	t.Plan.Seed, t.Plan.Mix, t.Plan.Rate, t.Plan.Duration = s.Seed, s.Mix, s.Rate, s.Duration
@@ -252,6 +259,9 @@ func (m *machine) trialTable(ctx context.Context, began, ended *mark, all []seen
 		r.Mix, r.Rate, 100*r.All.Good, r.All.Late, r.All.Latency.P50, r.All.Latency.P99)))
 	if !whole {
 		text.WriteString("A DRIVER WAS LOST. Its searches are not counted, and from then on they were not sent\n")
+	}
+	if trial.Emptied != nil {
+		fmt.Fprintf(&text, "EMPTY SINCE THE LOAD: %s. Checked answers that need their records are not good\n", some(m.namesOf(trial.Emptied)))
 	}
 	if log.BrokenOff {
 		text.WriteString("IT WAS BROKEN OFF, by each driver as it got its next command\n")

@@ -75,20 +75,26 @@ func (m *machine) awaitFilters(ctx context.Context) error {
 	}
 	for ; ctx.Err() == nil; clock.Sleep(ctx, 2*m.beat()) {
 		lost := m.Lost()
-		isLost := func(n testbed.Node) bool { return slices.Contains(lost, n.Host()) }
 		d.Shun(lost)
 		eligible, replies := askAbsent(d)
 		left = slices.DeleteFunc(slices.Clone(left), func(archive int) bool {
-			n := nodes[archive]
-			return replies > absentWords/2 && eligible[n.Archive] <= replies/4 || isLost(n) || slices.ContainsFunc(n.Shelves, isLost)
+			return replies > absentWords/2 && eligible[nodes[archive].Archive] <= replies/4
 		})
-		if m.update(func(own *report) { own.Unfiltered = left }); len(left) == 0 {
+		m.update(func(own *report) { own.Unfiltered = left })
+		awaited := slices.DeleteFunc(slices.Clone(left), func(archive int) bool { return isStranded(nodes[archive], lost) })
+		if len(awaited) == 0 {
 			clock.Sleep(ctx, manifestTime) // until every keeper knows what it lacks
 			break
 		}
-		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), nodes[left[0]].Archive))
+		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(awaited), nodes[awaited[0]].Archive))
 	}
 	return nil
+}
+
+// isStranded reports whether an archive has its node, or a shelf, on a lost machine.
+func isStranded(node testbed.Node, lost []string) bool {
+	isLost := func(n testbed.Node) bool { return slices.Contains(lost, n.Host()) }
+	return isLost(node) || slices.ContainsFunc(node.Shelves, isLost)
 }
 
 // absentWords is how many are tried at a time. Each is in one slice of the layers, and passes a few filters by chance.
@@ -117,12 +123,26 @@ func askAbsent(d *driver.Driver) (eligible map[string]int, replies int) {
 
 // unfiltered says which archives some driver has not seen ruled out by a word, or some keeper lacks layers of, and why.
 func (m *machine) unfiltered(ctx context.Context, all []seen) (text string) {
-	var unfiltered, lacking []int
+	var unfiltered, stranded, lacking []int
+	nodes, lost := m.cluster().Nodes, m.Lost()
 	for _, s := range all {
-		unfiltered, lacking = append(unfiltered, s.Unfiltered...), append(lacking, s.Lacking...)
+		for _, archive := range s.Unfiltered {
+			if isStranded(nodes[archive], lost) {
+				stranded = append(stranded, archive)
+			} else {
+				unfiltered = append(unfiltered, archive)
+			}
+		}
+		lacking = append(lacking, s.Lacking...)
+	}
+	if slices.Sort(stranded); stranded != nil {
+		text = fmt.Sprintf("LOST WITHOUT WORD FILTERS: %s. Most searches for a word will need them, so replace the lost machines before the first trial\n", some(m.namesOf(slices.Compact(stranded))))
+	}
+	if empty := emptied(nodes, m.Hosts, all, lost); empty != nil && m.trials(begins) == nil {
+		text += fmt.Sprintf("EMPTY SINCE THE LOAD: %s. A further load before the first trial would fill them\n", some(m.namesOf(empty)))
 	}
 	if unfiltered != nil {
-		text = "NO WORD FILTERS: " + m.states(ctx, unfiltered)
+		text += "NO WORD FILTERS: " + m.states(ctx, unfiltered)
 	}
 	if lacking != nil {
 		text += fmt.Sprintf("KEEPERS LACK LAYERS, %d times: %s", len(lacking), m.states(ctx, lacking))
