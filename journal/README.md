@@ -272,7 +272,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
 | [loading-in-time](loading-in-time.md) | Nodes that take finished segments, hosts that pass pieces on, dealing by cores, and a load of 3 billion in ten minutes |
-| [ready-for-sixty](ready-for-sixty.md) | Dealing planners, keepers and noisy machines; the fold of twelve tiers; recovering a run; what the check needs |
+| [ready-for-sixty](ready-for-sixty.md) | The recipe of the run; late replies; dealing planners, keepers and noisy machines; the fold of twelve tiers; recovering a run; what the check needs |
 | [many-machines](many-machines.md), in part | A run of 600 machines that needs no person, and goes on without those that are lost |
 | [field](field.md) | A yardstick with the traits of real collections |
 | [crowd](crowd.md) | Why 1,000 nodes on one machine failed by a hair, and what is left |

@@ -44,6 +44,7 @@ These are scaled from the largest archive's run, to within a tenth: 13.5 µs for
 | The load needs longer, or should end now | To the drivers: `--load-limit 25m`, or `1s`. Likewise `--warm-limit` |
 | A machine vanishes in the load | Replace it at once, and give it the first command as it was. Others build its shelves meanwhile |
 | It vanishes in `warm`, or the load left archives out | Replace it, and give it the steps `deal up load`. Then, before the first trial begins, to all: `load/2 warm/2`, the trials and `check` |
+| The same, with no time for another load | Replace it, and give it the first command before the first trial begins. Otherwise its members may match any word |
 | It vanishes in a trial | Do nothing. The report gives the other searches apart |
 | A trial is clearly failing | To all: `74/field/1000/2m check`. The one that was broken off is summed up and checked too |
 | Time is short | Leave trial 72 out, which saves 2.5 minutes |
@@ -53,7 +54,7 @@ These are scaled from the largest archive's run, to within a tenth: 13.5 µs for
 | Rule | Why |
 | --- | --- |
 | The first 72 archives go to the sites in turn | A node's share of the searches follows from its place in its site, which was known only after the deal. The traffic is drawn as before |
-| Planning weighs 0.3 of the corpus, shared as the searches are | About 20 ms of a search's 160. That is an estimate from one profile |
+| Planning weighs 0.3 of sixty billion records, shared as the searches are | About 20 ms of a search's 160. Two planners [later took](#what-twenty-five-billion-showed-of-the-deal) 6 and 14, without their packets |
 | A planner or head that fills a core is dealt first, with half as much again left free | Its packets pass one network. The largest head was 77% busy on 8 cores at 2,000 a second, and it weighs 7.3 |
 | Such a head chooses its machine, and its shelves follow to that site | With the site chosen first, it shared a machine with a busy planner while other large ones were free |
 | `--spares` leaves out the worst, by speed and twice by stolen time | Replacing a machine has all others wait for a minute or more |
@@ -74,6 +75,39 @@ These are four deals of 561 servers, with made-up speeds that differ by twice an
 
 **Wrong guess: a busy machine shows its stolen time.** In the run of the largest archive, machines lost 3% while they built, and 11% in the trials. One lost 4% and 31%. But three of the five that lost most in the two seconds of `up` were among the worst of the trials.
 So time is lost as a core wakes, and the measurement has each wake 2,000 times a second. Our own machine loses none, so that is untried.
+
+### What twenty-five billion showed of the deal
+
+Two machines with six members and three shelves ran out of CPU at 2,000 a second, and spoiled a third of the bad searches, while the median one was a third idle. A busy planner shared four cores with six shelves.
+The weights had been shares of the corpus, and a shelf weighed only its records. They are now fitted by eye to the 45 processes of six machines, with an estimate for their packets:
+
+| At 2,000 a second | Cores, with packets | Reads a second |
+| --- | --- | --- |
+| A shelf of M million records | 0.05 + 0.003 M | 200 + 15.5 M |
+| A member without shelves | 0.08 + 0.003 M | The same, and at most 40 M |
+| A head | 0.12 + 0.00075 M | None |
+| A keeper, more | 0.06 | 300 |
+
+Reads are dealt as a fourth measure. A slow machine gets less of the load, since a seventh of a median core goes on upkeep whatever it builds: the last two, at 0.65 of the mean speed, ended 130 and 180 s after nine in ten.
+A sixteenth of each disk is left free, for a thirty-second, since one machine peaked 1.9 GB over the forecast and had 0.5 left.
+
+These are three deals of sixty billion with made-up speeds, judged by that same fit, so no run has shown them. At twenty-five billion only the planners gain, with 0 to 6 shelves for 17 to 19. Each figure is of the worst machine of two cores, or for the load of any.
+
+| | Cores | Reads a second | Load, over the mean | Shelves beside the six busiest planners |
+| --- | --- | --- | --- | --- |
+| Before | 1.16 to 1.21 | 3,760 to 3,850 | 1.56 to 1.60 | 11 to 26 |
+| The new weights, slack and pace | 1.10 to 1.19 | 3,600 to 3,680 | 1.41 | 4 to 11 |
+| With CPU counted 1.12 times, and reads 1.05. Segments then reach 1.28 times the mean | 1.08 to 1.12 | 3,610 to 3,690 | 1.48 to 1.49 | 0 to 7 |
+| **The same, with segments counted 1.05 times too** | 1.12 to 1.13 | 3,630 to 3,700 | 1.48 to 1.50 | 1 to 7 |
+| With 1.15 and 1.1 | 1.07 to 1.09 | 3,560 to 3,670 | 1.52 to 1.53 | 0 to 6 |
+| The median machine, as chosen | 0.85 | **3,200** | 1.26 | |
+
+**Wrong guess: dealing one process at a time leaves a few machines a fifth over the mean.** Six rounds of exchanges between the fullest and the rest of their sites gained 1 or 2% in reads and in the load (`experiments/deal/exchanges.patch`).
+Nearly all small machines are a fifth over it, since large ones have the planners and no more disk.
+
+**No deal brings the median machine under 3,000 reads.** That needs fewer reads for an ask, or more machines.
+The deal also takes archives of one size as alike. They are not: members of 2 to 40 million records got 100 to 500 asks a second, and machines with shelves of the same few archives read 5,100 times a second, for a mean of 2,900.
+The next step is to draw some thousand searches of the mix against each archive's regions and times, and to weigh it by its share of them.
 
 ## The fold of the largest archive
 
@@ -105,6 +139,18 @@ Without 866445c3 the shelves logged that error 7 times, and with it never. Both 
 So a command replaces the one before, which first saves its counts and any trial's log. In rehearsals a trial was broken off, summed up and checked. A machine with five nodes and a shelf was emptied during `warm`, and after `load/2` all 284 searches were good.
 With two of six lost at once, an emptied node did not recover within 45 s, and **every search failed,** since an archive with no manifest can match anything.
 
+One machine of 12, with 40 members, was then lost at each stage. A twelfth is far more than one of 525, so the shares only compare the cases. Each is one run.
+
+| It vanishes | Good | What spoils the others |
+| --- | --: | --- |
+| In the load, and is replaced | 100% | |
+| In the load, for good | 78% | Its members were loading, so they **match any word,** and every search for a rare one fails. `warm` had called that well, and now says `LOST WITHOUT WORD FILTERS` |
+| In `warm`, and is replaced with no further load | 93 and 96% | Its shelves. Its members are empty, which the check did not know: **12 of 60 answers passed for wrong.** They now count as not loaded, and then none did |
+| In a trial | 76%, then 79% | Only searches that its archives could match, and those sent to it until it was found lost |
+| In a trial, and is replaced empty | 72 to 73% | The same archives, which stay `recovering`. So replacing it gains nothing |
+
+So a machine that is lost before the trials must be replaced, even if there is no time to load it again.
+
 ## What the check and the drivers need
 
 | | Measured | At sixty billion |
@@ -114,6 +160,25 @@ With two of six lost at once, an emptied node did not recover within 45 s, and *
 | Summing up 1.2 million searches, of which 40% are bad | 3.8 s and 0.87 GB. Each of six logs has 7.4 MB | |
 
 The 85 GB of other files after that load were the entries, which go a little after the fold. `lay-out` counts them in the peak.
+
+## Late replies
+
+The largest archive's first trial had 68 late replies, of up to 4.4 s, while its head sent layers at 377 Mbit/s. **The cause is not proven.** It was no single stall of a planner: `subject` is most of the mix, and its slowest took 2.6 s.
+
+| Suspect | Tried | Late |
+| --- | --- | --: |
+| A log line, or a keeper's lock | Read: a refusal is logged aside, and planners read kept layers without that lock | |
+| `io_submit` waits for a full queue | A disk with all 128 places taken by slow writes. Linux 7.3 refused the reads, which went to other threads. The longest call took 6 ms. No older kernel was tried | 0 of 159 |
+| A fault on a page that is being written out | The same, with a new file | 0 of 159 |
+| Short memory, and syncs that stall for up to 3 s | Six nodes in 1 GB, beside large writes at 30 MB/s; then with room, and 1,000 reads a second, when 36% were refused | 0 of 4,030, twice |
+| Packets lost between the driver and the nodes | 5% each way | 2 of 7,628, up to 1.1 s |
+| | 20% | 491 of 7,563, up to 6.8 s |
+
+Only loss gave such a tail, and a saturated tunnel may lose that much. Twenty-five billion, whose `warm` waited for the layers, had 8 and 6 late at 500 and 1,000 a second, and 223 in an overload.
+
+- A refusal leaves about 25 ms before the deadline, so one lost packet made it late. A node now sends that again after 80 ms, for 200. With 5% lost on the way to the driver, in three turns of 7,500 searches, the p99 fell from 217 to 221 ms to 97 to 103, and the late ones from 1 to 3 to none.
+- A lost request, or a lost first packet of a connection, still costs the client 200 ms or a second. The driver stays an ordinary client.
+- A reply past its deadline now says how long the node had it. The report divides late searches by that, by planner and by second, and gives each machine's share of resent segments. So the next run will name the cause.
 
 ## Both copies on lost machines
 

@@ -205,11 +205,11 @@ func (w Wanted) processes(d *Deal, keepers [][]int) (all []process) {
 	}
 	for archive, fellows := range keepers {
 		if p := &all[archive]; fellows != nil {
-			p.weight, p.keepers, p.often = p.weight+keeperWeight*float64(mean), 1, true
+			p.weight, p.reads, p.keepers, p.often = p.weight+keeperWeight, p.reads+keeperReads, 1, true
 		}
 	}
 	for _, p := range d.Portals {
-		all[p.Archive].weight, all[p.Archive].often = all[p.Archive].weight+planningWeight*float64(records)*p.Share, true
+		all[p.Archive].weight, all[p.Archive].often = all[p.Archive].weight+planningWeight*float64(len(w.Sizes))*p.Share, true
 	}
 	return all
 }
@@ -234,7 +234,7 @@ func (d *Deal) setCapacities() {
 	for i := range d.Loads {
 		l := &d.Loads[i]
 		speed := min(l.Speed/float64(l.Cores)/speeds[len(speeds)/2], 1)
-		l.capacity, l.pace = float64(l.Cores)*math.Sqrt(speed), float64(l.Cores)*speed*paceSlack
+		l.capacity, l.pace = float64(l.Cores)*math.Sqrt(speed), float64(l.Cores)*max((speed-upkeepShare)/(1-upkeepShare), speed/2)*paceSlack
 		capacity += l.capacity
 	}
 	for i := range d.Loads {
@@ -242,8 +242,9 @@ func (d *Deal) setCapacities() {
 	}
 }
 
-// A slow host's load may take paceSlack times as long as the median one's, since it can pass some pieces on.
-const paceSlack = 1.05
+// A slow host's load may take paceSlack times as long as the median one's, since it can pass some pieces on. But its members' upkeep takes
+// as much as upkeepShare of the median one's time, whatever it builds.
+const paceSlack, upkeepShare = 1.05, 0.15
 
 // shunning is how many times the mean load a host seems to have more, for each share of its time that it loses beyond the median.
 const shunning = 5
@@ -263,7 +264,7 @@ func (l *Load) with(p process, all Needs) float64 {
 }
 
 // slackShare is the share of each disk that is not dealt, since the estimates may be wrong.
-const slackShare = 32
+const slackShare = 16
 
 // diskFor returns the first of the host's disks that has room for a process, or a negative number.
 func (l *Load) diskFor(p process) int {

@@ -166,6 +166,11 @@ func TestTheBusiestProcessesGetLargeAndSteadyHosts(t *testing.T) {
 				t.Errorf("archive %d, which is node %d of its site, is on %d cores that lose %.2f", archive, firsts[l.Site], l.Cores, l.Stolen)
 			}
 		}
+		for _, p := range d.Portals[:6] {
+			if l := loads[d.Hosts[p.Archive]]; l.Shelves > l.Cores {
+				t.Errorf("the busy planner %d shares %v", p.Archive, l)
+			}
+		}
 		crowded, astray := 0, 0
 		for archive, fellows := range firstKeepers(1000) {
 			if l := loads[d.Hosts[archive]]; fellows != nil && l.keepers > l.Cores/2 {

@@ -80,8 +80,8 @@ func (d *Deal) String() string {
 		}
 		return times
 	}
-	fmt.Fprintf(&text, "for its cores, a server has up to %.2f times the mean of the searches' work, and %.2f times that of the segments\n",
-		most(func(n Needs) float64 { return n.weight }), most(func(n Needs) float64 { return float64(n.Segments) }))
+	fmt.Fprintf(&text, "for its cores, a server has up to %.2f times the mean of the searches' work, %.2f of their reads, and %.2f of the segments\n",
+		most(func(n Needs) float64 { return n.weight }), most(func(n Needs) float64 { return n.reads }), most(func(n Needs) float64 { return float64(n.Segments) }))
 	return text.String() + d.busiest()
 }
 

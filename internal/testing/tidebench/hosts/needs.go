@@ -21,19 +21,25 @@ type Needs struct {
 	keepers int
 	weight  float64
 	room    float64 // more weight, which is left unused
+	reads   float64 // of the disk in a second, at 2,000 searches
 	Work    float64 // the CPU that its load takes, in records that are built on a shelf
 }
 
 const (
-	// Weight is the CPU that searches take, in records. For planning, gossip and witnessing, a member weighs memberWeight
-	// mean archives. A head holds no records, but passes on every ask, and weighs one in headShare of them.
-	memberWeight, headShare = 0.65, 5
+	// Weight is the CPU that searches take with their packets, in records on a shelf. A member and a shelf each have some whatever
+	// their size. A head holds no records, but passes on every ask, and weighs headWeight and one in headShare of them more.
+	// These and the reads are fitted to six machines of one run (journal/ready-for-sixty.md).
+	memberWeight, shelfWeight, headWeight, headShare = 27e6, 16e6, 13e6, 4
 	// A keeper weighs keeperWeight more, for its proofs. They need a gigabyte of cache, so a host has one for every keeperCores.
-	keeperWeight, keeperCores = 0.95, 2
+	keeperWeight, keeperReads, keeperCores = 20e6, 300, 2
 
-	// All planning together weighs planningWeight of the corpus, which is a seventh of all weights: about 20 ms of a search's 160, with
-	// its packets. An archive of over oftenAsked times the mean size is asked so often that it needs steady hosts. Such have half the records.
-	planningWeight, oftenAsked = 0.3, 4
+	// All planning together weighs planningWeight for each member, which leaves room for bursts. An archive of over oftenAsked
+	// times the mean size is asked so often that it needs steady hosts. Such have half the records.
+	planningWeight, oftenAsked = 18e6, 4
+	// Large hosts take much of the weight and few of the segments, so the others are over the mean in all else. Weight and
+	// reads, with the segments that they are of, count for more. Otherwise a few hosts would be filled to that level with them too,
+	// and every wide search would wait for those.
+	weightFirst, readsFirst = 1.12, 1.05
 	// A busy planner or a large head gets heavyRoom of its weight more, since its packets pass one network, whatever the cores.
 	heavyRoom = 0.5
 
@@ -47,22 +53,28 @@ const (
 // PeakBytes returns the disk that the load needs.
 func (n Needs) PeakBytes() int64 { return n.Bytes + n.Scratch[0] + n.Scratch[1] }
 
-// shareOf returns the largest of three shares: of the CPU for searches, of the segments that they read, and of the load's work.
+// shareOf returns the largest of four shares: of the CPU for searches, of their reads, of the segments, and of the load's work.
 func (n Needs) shareOf(all Needs) float64 {
-	return max((n.weight+n.room)/all.weight, float64(n.Segments)/float64(max(all.Segments, 1)), n.Work/all.Work)
+	return max(weightFirst*(n.weight+n.room)/all.weight, readsFirst*n.reads/all.reads, readsFirst*float64(n.Segments)/float64(max(all.Segments, 1)), n.Work/all.Work)
 }
 
 func (n Needs) plus(o Needs) Needs {
 	scratch := [2]int64{max(n.Scratch[0], o.Scratch[0]), max(min(n.Scratch[0], o.Scratch[0]), n.Scratch[1], o.Scratch[1])}
-	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.keepers + o.keepers, n.weight + o.weight, n.room + o.room, n.Work + o.Work}
+	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.keepers + o.keepers, n.weight + o.weight, n.room + o.room, n.reads + o.reads, n.Work + o.Work}
 }
 
 // needsOfRecords returns those of some records, of which so many are built on the host and keep their entries there until a fold.
 func needsOfRecords(records, built int64, each sorted.RecordBytes) Needs {
 	return Needs{
 		Records: records, Bytes: each.Segment * records, Segments: each.Segment * records, Scratch: [2]int64{each.Entries * built},
-		weight: float64(records), Work: float64(built) + copyWork*float64(records-built),
+		weight: float64(records), reads: readsOf(records), Work: float64(built) + copyWork*float64(records-built),
 	}
+}
+
+// readsOf returns the reads of a process with some records. A small one makes more for each, since most searches read a few pages anywhere.
+func readsOf(records int64) float64 {
+	millions := float64(records) / 1e6
+	return min(40*millions, 200+15.5*millions)
 }
 
 // tierSizes are measured: the records of a tier, and its bytes for each. Larger tiers keep less detail.
@@ -81,8 +93,9 @@ func bytesOfTiers(records int64) int64 {
 // upkeepAmong returns what any member of an alliance needs, whatever its own size. Its bytes are a keeper's layers,
 // since any member may become one.
 func upkeepAmong(sizes []int64) (n Needs) {
+	n.weight = memberWeight
 	for _, size := range sizes {
-		n.weight, n.Bytes = n.weight+memberWeight*float64(size)/float64(len(sizes)), n.Bytes+bytesOfTiers(size)
+		n.Bytes += bytesOfTiers(size)
 	}
 	n.Bytes /= int64(manifest.Groups(&roster.Roster{Members: make([]roster.Member, len(sizes))}))
 	return n
@@ -92,7 +105,7 @@ func upkeepAmong(sizes []int64) (n Needs) {
 func needsOfMember(size int64, each sorted.RecordBytes, shelved, paired bool) Needs {
 	n := Needs{Bytes: bytesOfTiers(size)}
 	if shelved {
-		return n.plus(Needs{weight: float64(size) / headShare, Work: headWork * float64(size)})
+		return n.plus(Needs{weight: headWeight + float64(size)/headShare, Work: headWork * float64(size)})
 	}
 	n = n.plus(needsOfRecords(size, size, each))
 	if n.Scratch[0] += each.Segment * min(size, index.MaxDocs); paired { // a segment is held twice, as it is taken or merged
@@ -107,5 +120,5 @@ func needsOfShelf(size int64, each sorted.RecordBytes, copies, number, shelves i
 	pieces := (int(size) + planned - 1) / planned
 	own := (pieces - number + shelves - 1) / shelves
 	built := size * int64(own) / int64(pieces)
-	return needsOfRecords(built+size*int64(copies-1)/int64(shelves), built, each)
+	return needsOfRecords(built+size*int64(copies-1)/int64(shelves), built, each).plus(Needs{weight: shelfWeight})
 }
