@@ -33,6 +33,7 @@ Eleven minutes are the timed steps and the stress, during which most cores must 
 | `go test ./...` plays 8 seeds of each kind, and not 48 | 265 s of CPU. `.ci/simulation` still plays 500 | Five sixths of a measured 318 s |
 | The race step leaves out the simulation's stories, and packages that only drive the built program | Over 1,000 s of CPU, and each of those tests of real processes has one chance fewer to fail | The stories' time under "Five lanes" |
 | It deals the tests of `index` and `store` to four processes each | `index` alone took 618 s on one core, which no lane could beat | The same |
+| It deals those of `simlink` and `manifest` likewise | They took 1,297 and 1,206 s of a limit of 1,800, and ended the run. Dealt, and alone on the lane's cores, they take 318 | One run each, the first beside the other packages |
 | The timed steps run two at a time, and not four | **Costs** about 200 s. Each has 16 cores, and half as many nodes share the disk | Arithmetic |
 
 **Not done, on purpose.** The simulation could use the cores that the timed steps and the stress leave idle, which would save up to four minutes. But [that made replies late](bugs/late-beside-other-steps.md), and on cores that share their host it would take work from the stress.
