@@ -62,6 +62,7 @@ A node closes nobody once its survey finds that nearly all are stopping, but som
 ## Seeds that other changes turned up
 
 - `TestMixed` 57: a node was refilled from a mirror that had gone back to the very end of a register. It reported a loss, and kept that up after it had fetched the next register, which a restart would have accepted. It now checks again.
+- `TestAbsences` 350 healed, but was 3% over its budget of events. A node that had given notice called each ward four times a second, and now calls one that has answered at most twice. That kind has little room: its 27 machines get the budget of 10.
 - `TestCopies` 242: a witness that has rebooted drops appends for 10 s, and its ward stopped just before its next retry. It now keeps one, and stores that when the wait ends.
 - `TestSeeds` 1022752 healed, but took 162,000 events of the 150,000 allowed, with 646 starts among 29 members. A starting node asked its witnesses every second while it waited for others, and now does every 2 s.
   That saves 2.8% of the events of 100 seeds. The seed also takes another course now, so its 97,000 show no cure: such a history can still exceed the budget.

@@ -62,7 +62,7 @@ func (w *Wards) giveNotice(now clock.Instant) (needed bool) {
 		default:
 			continue
 		}
-		if calls {
+		if calls && (d.toldAt <= n.givenAt || now.Mono >= d.toldAt+answerWait/2) { // one that has just answered is left to its move
 			n.calledAt = now.Mono
 			w.call(d.Owner)
 		}
