@@ -317,3 +317,14 @@ A reviewer who wrote none of these read every change to `sim`, `simlink`, `netsi
 | 041c92ba | The oracle keeps its first page by time in a field | As strict. `place` is the only writer of that page, and sets the field each time |
 | e21abd63 | Three tests take the least of ten counts of allocations, for the mean | The limits are the same. **A little looser**, as declared: an allocation that only some runs make now passes. Each test is about what every run allocates. Left |
 | 0e8f98b3, 2a2bdc98 | Two tests of fixes, and a known outage | Only added, by this reviewer |
+
+## Before sixty billion: the last changes
+
+A reader who wrote none of them went through these, and ran nothing.
+
+| Commit | Verdict |
+| --- | --- |
+| 6769df26, the race step | As strict. Its limit of 30 minutes now holds for each of a package's four processes |
+| afa354d9, the check of many machines | **Looser.** An archive whose machine was replaced between the load and the first trial counts as not loaded. An answer that lacks its records is then not good, and no longer wrong. The report says so |
+| 149bcfdc | Stricter, by one assertion |
+| 0d215e53, 2a2bdc98, c5a5b000, 2d9737f3 | They only add tests. That of 0d215e53 makes no writes, and has no case of a real loss |
