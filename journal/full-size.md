@@ -296,3 +296,9 @@ What ten billion showed is much reduced at 500 and 1,000 a second. Wide searches
 
 Its script works, and fits: about 17 minutes of load. It has half the members on a machine, so cause 2 should be much smaller. But a wide search calls as many shelves on each machine, so we expect the disks to be near their cap at 2,000 a second.
 We expect `field` to be about 95% good at 1,000 a second, and to miss 99% at 2,000 by far unless the reads fall by a third. `holdout` will not pass at 2,000. So the trials should climb, and one should run with no cap.
+
+## Sixty billion: the question, written before the run
+
+What share of 2,000 searches a second is good at the brief's own size, at what rate do these machines stop keeping up, and is it the disks that stop them?
+The records take 10.7 TB, so no smaller cluster holds them. Twenty-five billion foretells about 95% at 1,000 a second, and a miss at 2,000 through reads. The trials climb, and part of one runs with no cap on the disks, to tell reads from the other causes.
+It is also the first run on real machines of the new deal, and of the later changes to admission. By [the recipe](ready-for-sixty.md#the-recipe), 567 machines for 48 minutes take about 905 core-hours.
