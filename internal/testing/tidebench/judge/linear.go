@@ -15,7 +15,7 @@ import (
 
 // step is what one call needs of a record, and does to it.
 type step struct {
-	finds   func(state uint64) bool
+	finds   uint64 // a digest, absent, present or anyState
 	changes bool
 	to      uint64
 	// inDoubt says that the call had no definite reply. It may take effect at any later time, or find the record unfit.
@@ -25,8 +25,12 @@ type step struct {
 	kind, rank int
 }
 
-// unseen stands for the digest of any version that no read has returned.
-const unseen = 1
+const (
+	absent = iota
+	unseen // stands for the digest of any version that no read has returned
+	present
+	anyState
+)
 
 var kinds = [...]string{history.Bulk, history.Insert, history.Replace, history.Delete}
 
@@ -35,15 +39,11 @@ type recordState struct {
 	taken  [len(kinds)]int // calls in doubt
 }
 
-func present(state uint64) bool { return state != 0 }
-func absent(state uint64) bool  { return state == 0 }
-func anyState(uint64) bool      { return true }
-
 var recordModel = porcupine.Model{
 	Init: func() any { return recordState{} },
 	Step: func(before, input, _ any) (bool, any) {
 		state, s := before.(recordState), input.(step)
-		found := s.finds(state.digest)
+		found := s.finds == state.digest || s.finds == anyState || s.finds == present && state.digest != absent
 		if found && s.changes {
 			state.digest = s.to
 		}
@@ -71,7 +71,7 @@ func stepOf(w *history.Write, r *history.Record) (s step, counts bool) {
 	case history.Insert:
 		s.finds = absent
 	case history.Delete:
-		s.to = 0
+		s.to = absent
 	}
 	return s, true
 }
@@ -94,7 +94,7 @@ func (j *judge) linearizable() {
 		}
 		operations[k], exempt[k] = append(operations[k], op), exempt[k] || j.wrong[call]
 	}
-	read := func(k *key, call *history.Call, finds func(uint64) bool) {
+	read := func(k *key, call *history.Call, finds uint64) {
 		// A node of release 0.3.0 shows a write before its mirror has it.
 		early := func(c change) bool {
 			return j.Mirrors && c.sent < min(j.faults.upgraded, call.Done) && call.Sent < c.ended
@@ -107,7 +107,7 @@ func (j *judge) linearizable() {
 	saw := func(item history.Item, call *history.Call) {
 		if v := j.versions[item]; v != nil && !unsettled[v.key].touch(call) {
 			firstSeen[v.Record] = min(cmp.Or(firstSeen[v.Record], never), call.Done)
-			read(v.key, call, func(state uint64) bool { return state == item.Digest })
+			read(v.key, call, item.Digest)
 		}
 	}
 	for _, g := range j.Gets {
@@ -147,9 +147,38 @@ func (j *judge) linearizable() {
 			continue
 		}
 		first := &history.Call{Node: k.archive, Sent: history.Time(operations[k][0].Call)}
-		result := porcupine.CheckOperationsTimeout(recordModel, operations[k], patience)
+		result := porcupine.CheckOperationsTimeout(recordModel, simplified(operations[k]), patience)
 		j.expect(Linearizable, first, result == porcupine.Ok, "no order was found that explains the %d calls about %s (%s)", len(operations[k]), k.id, result)
 	}
+}
+
+// simplified returns calls that have an order exactly if the given ones have. The search tries each set of the calls that
+// overlap, and dozens may wait for a paused node.
+//
+// It leaves out a call that changes nothing, if another found the same within its time, since it fits right beside that one.
+// And the versions that no call has found become one.
+func simplified(operations []porcupine.Operation) (kept []porcupine.Operation) {
+	latestFirst := slices.SortedFunc(slices.Values(operations), func(a, b porcupine.Operation) int {
+		return cmp.Or(cmp.Compare(b.Call, a.Call), cmp.Compare(a.Return, b.Return))
+	})
+	firstReturn := map[uint64]int64{} // by what was found
+	for _, op := range latestFirst {
+		if s := op.Input.(step); !s.changes {
+			if inner, found := firstReturn[s.finds]; found && inner <= op.Return {
+				continue
+			}
+			firstReturn[s.finds] = op.Return
+		}
+		kept = append(kept, op)
+	}
+	for i, op := range kept {
+		s := op.Input.(step)
+		if _, found := firstReturn[s.to]; !found {
+			s.to = min(s.to, unseen)
+			kept[i].Input = s
+		}
+	}
+	return kept
 }
 
 // unsettled returns, for each record, the times in which a read may show a write that a later read lacks.
