@@ -833,6 +833,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [The simulation's judge blamed four sound seeds](judge-blamed-four-sound-seeds.md)
 - [The judge excused every 429](judge-excused-every-429.md)
 - [The judge of linearizability left out whole records](judge-left-out-whole-records.md)
+- [The judge of linearizability gave up on calls that had waited for a paused node](judge-gave-up-on-calls-that-waited.md)
 - [Sound seeds of the simulation ran out of events](sound-seeds-ran-out-of-events.md)
 - [Three faults that the tests of links let through](weakened-tests-of-links.md)
 - [Three fault tests failed in one run of CI, beside its other steps](late-beside-other-steps.md)
