@@ -2,6 +2,8 @@
 # Runs steps side by side, for run and deep/run. The caller defines `perform STEP`.
 logs=$(mktemp -d)
 cores_in_all=$(nproc)
+calm_patience=480 # the seconds that a lane may still spend in await_calm
+trap 'for lane in $(jobs -p); do kill -- "-$lane" 2>/dev/null || true; done; exit 1' INT TERM
 
 # What more than one lane needs is installed first, since only one apt-get can run at a time.
 if [[ $EUID == 0 ]] && ! hash ip nft strace flake8 mypy shellcheck jq ogr2ogr 2>/dev/null; then
@@ -11,37 +13,61 @@ fi
 
 source .ci/apart.sh # without which no lanes run side by side
 
-# stolen_ticks prints for how many hundredths of a second a hypervisor has kept this machine's cores waiting.
-stolen_ticks() { awk '$1 == "cpu" { print $9 }' /proc/stat; }
+# own_cores lists the cores that this lane may use.
+own_cores() { python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))'; }
+
+# stolen_ticks prints for how many hundredths of a second a hypervisor has kept them waiting.
+stolen_ticks() { awk -v own=" $(own_cores) " '/^cpu[0-9]/ && index(own, " " substr($1, 4) " ") { ticks += $9 } END { printf "%d\n", ticks }' /proc/stat; }
 
 # await_calm waits while a hypervisor withholds over a twentieth of the time that four busy loops want, since a core that stands
-# still makes any program late. It does so only in a run's first 40 minutes. It comes before a step, whose verdict stands whatever follows.
+# still makes any program late. It comes before a step, whose verdict stands whatever follows.
 await_calm() {
 	local before loops began=$SECONDS most_ticks=60
-	while ((SECONDS < 2400)); do
+	while ((SECONDS - began < calm_patience)); do
 		before=$(stolen_ticks) loops=()
 		for _ in 1 2 3 4; do timeout 3 sh -c 'while :; do :; done' & loops+=($!); done
 		wait "${loops[@]}" || true
 		(($(stolen_ticks) - before > most_ticks)) || break
 		sleep 15
 	done
+	calm_patience=$((calm_patience - (SECONDS - began)))
 	((SECONDS - began < 15)) || echo "waited $((SECONDS - began)) s for the hypervisor"
 }
 
-# steps STEP... runs them in turn, after await_calm if `timing` is set, and each beside a watcher of its cores and of the disk. The CPU time leaves out nodes that `cluster up` started.
+# attempt STEP performs it, and prints its verdict and times. The CPU time leaves out nodes that `cluster up` started.
+attempt() {
+	local verdict=ok before TIMEFORMAT='%0R s, CPU %0U + %0S s'
+	before=$(stolen_ticks)
+	{ time perform "$1" >"$logs/$1.log" 2>&1 </dev/null || verdict=FAIL; } 2>"$logs/$1.time"
+	printf '%-4s %-15s %s, %d s stolen' $verdict "$1" "$(<"$logs/$1.time")" $((($(stolen_ticks) - before) / 100))
+}
+
+# steps STEP... runs them in turn, after await_calm if `timing` is set, and each beside a watcher of its cores and of the disk.
 steps() {
-	local step verdict before watcher longest TIMEFORMAT='%0R s, CPU %0U + %0S s'
+	local step watcher longest
 	for step; do
 		[[ ! -v timing ]] || await_calm
-		verdict=ok before=$(stolen_ticks)
 		python3 .ci/stalls.py watch >>"$logs/$step.stalls" &
 		watcher=$!
-		{ time perform "$step" >"$logs/$step.log" 2>&1 </dev/null || verdict=FAIL; } 2>"$logs/$step.time"
+		attempt "$step" >"$logs/$step.verdict"
 		kill $watcher || true
 		wait $watcher || true
 		longest=$(awk -F '\t' '$2 > ms { ms = $2; of = ", of " $3 } END { print ms + 0 " ms" of }' "$logs/$step.stalls")
-		printf '%-4s %-15s %s, %d s stolen, longest stall %s\n' $verdict "$step" "$(<"$logs/$step.time")" $((($(stolen_ticks) - before) / 100)) "$longest" | tee -a "$logs/verdicts"
+		echo "$(<"$logs/$step.verdict"), longest stall $longest" | tee -a "$logs/verdicts"
 	done
+}
+
+# in_spare_time STEP starts it in the background, where it gets only the time that other steps leave unused. So it must read no real clock.
+# Linux divides CPU between sessions first, and nodes have sessions of their own. The step therefore needs one too, of the least weight.
+in_spare_time() {
+	: >"$logs/$1.stalls"
+	{
+		declare -p logs
+		declare -f perform attempt stolen_ticks own_cores
+		echo '[[ ! -w /proc/self/autogroup ]] || echo 19 >/proc/self/autogroup'
+		echo 'echo "$(attempt "$1"), in spare time" | tee -a "$logs/verdicts"'
+	} >"$logs/$1.sh"
+	setsid chrt --idle 0 bash -u -o pipefail "$logs/$1.sh" "$1" &
 }
 
 # explained STEP prints a step's output, with the stalls beside each violation.
@@ -51,26 +77,24 @@ explained() { python3 .ci/stalls.py explain "$logs/$1.stalls" <"$logs/$1.log"; }
 listed() { (cd "$logs" && awk -F '\t' -v kind="$1" '$1 == kind { $1 = ""; print substr($0, 2), "(" substr(FILENAME, 3) ")" }' ./*.log); }
 
 # side_by_side LANE... A lane is a share of the cores, in 32nds, and the steps that run in turn on them.
-# No two lanes share a core, so a test of deadlines is never starved by another lane.
+# No two lanes share a core, so a test of deadlines is never starved by another lane. With fewer than `least_cores`, by default 16, the lanes run in turn.
 side_by_side() {
-	local lane range words first own dealt=0 cores=()
-	if ((cores_in_all < 16 || ${#apart[@]} == 0)) || ! command -v taskset >/dev/null; then
+	local lane words first own cores dealt=0 started=()
+	if ((cores_in_all < ${least_cores:-16} || ${#apart[@]} == 0)) || ! command -v taskset >/dev/null; then
 		for lane; do read -ra words <<<"$lane" && steps "${words[@]:1}"; done
 		return
 	fi
-	for range in $(taskset --cpu-list --pid $$ | sed 's/.*: //; s/,/ /g'); do
-		mapfile -t -O ${#cores[@]} cores < <(seq "${range%-*}" "${range#*-}")
-	done
+	read -ra cores < <(own_cores)
 	set -m # each lane is a process group, and does not ignore SIGINT
-	trap 'for lane in $(jobs -p); do kill -- "-$lane"; done; exit 1' INT TERM
 	for lane; do
 		read -ra words <<<"$lane"
 		first=$((dealt * cores_in_all / 32)) dealt=$((dealt + words[0]))
 		own=${cores[*]:first:dealt * cores_in_all / 32 - first}
 		{ taskset --cpu-list --pid "${own// /,}" $BASHPID >/dev/null && steps "${words[@]:1}"; } &
+		started+=($!)
 	done
 	set +m
-	wait
+	wait "${started[@]}" || true # report fails a step that has no verdict
 }
 
 # report LANE... prints the output of each step that did not pass, and fails if there is one.
