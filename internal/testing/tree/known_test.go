@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -10,29 +11,31 @@ import (
 
 var (
 	testDeclaration = regexp.MustCompile(`(?m)^func (Test\w+)`)
-	testMention     = regexp.MustCompile("`((?:\\w+\\.)?Test\\w+)`")
+	testMention     = regexp.MustCompile("`((?:\\w+\\.)?Test\\w+)(?:/(\\w+))?`")
 	scriptName      = regexp.MustCompile(`(?m)^[^\t\n]+`)
 )
 
-// declaredTests returns the name of each test, both bare and after that of its package.
-func declaredTests(t *testing.T) (names []string) {
+// declaredTests returns the text of each test's file, under the test's name, both bare and after that of its package.
+func declaredTests(t *testing.T) map[string]string {
 	t.Helper()
+	texts := map[string]string{}
 	for _, file := range slices.Concat(filesUnder(t, "cmd", ".go"), filesUnder(t, "internal", ".go")) {
 		if strings.HasSuffix(file, "_test.go") {
-			for _, m := range testDeclaration.FindAllStringSubmatch(read(t, file), -1) {
-				names = append(names, m[1], path.Base(path.Dir(file))+"."+m[1])
+			text := read(t, file)
+			for _, m := range testDeclaration.FindAllStringSubmatch(text, -1) {
+				texts[m[1]], texts[path.Base(path.Dir(file))+"."+m[1]] = text, text
 			}
 		}
 	}
-	return names
+	return texts
 }
 
 func TestEveryTestThatTheManualNamesExists(t *testing.T) {
 	declared := declaredTests(t)
 	for _, page := range append(filesUnder(t, "docs", ".md"), "README.md") {
 		for _, m := range testMention.FindAllStringSubmatch(read(t, page), -1) {
-			if !slices.Contains(declared, m[1]) {
-				t.Errorf("%s names %s, which does not exist", page, m[1])
+			if text, exists := declared[m[1]]; !exists || !strings.Contains(text, strings.ReplaceAll(m[2], "_", " ")) {
+				t.Errorf("%s names %s, which does not exist", page, m[0])
 			}
 		}
 	}
@@ -40,9 +43,9 @@ func TestEveryTestThatTheManualNamesExists(t *testing.T) {
 
 func TestTheManualNamesEveryTestOfAKnownIssue(t *testing.T) {
 	listed := read(t, "docs/known-issues.md")
-	known := slices.DeleteFunc(declaredTests(t), func(name string) bool { return !strings.HasPrefix(name, "TestKnown") })
+	known := slices.DeleteFunc(slices.Sorted(maps.Keys(declaredTests(t))), func(name string) bool { return !strings.HasPrefix(name, "TestKnown") })
 	for _, name := range append(known, scriptName.FindAllString(read(t, "bugs/open.tsv")+read(t, "bugs/races.tsv"), -1)...) {
-		if !strings.Contains(listed, name+"`") {
+		if !strings.Contains(listed, name+"`") && !strings.Contains(listed, name+"/") {
 			t.Errorf("no row of docs/known-issues.md names %s", name)
 		}
 	}
