@@ -17,7 +17,7 @@ Read [How it works](../docs/how-it-works.md) first. These entries give the reaso
 | What happens when a machine fails? | [witnessed-writes](witnessed-writes.md), [register](register.md) |
 | How do members talk over poor lines and through NAT? | [pacing](pacing.md), [relays](relays.md) |
 | What happens in an overload? | [swing](swing.md) |
-| How do we know that it is right, and how fast? | [simulation](simulation.md), [history-checker](history-checker.md), [last-check](last-check.md), [full-size](full-size.md) |
+| How do we know that it is right, and how fast? | [simulation](simulation.md), [history-checker](history-checker.md), [check-of-the-last-fixes](check-of-the-last-fixes.md), [full-size](full-size.md) |
 
 Each subject below lists the current design first. Where an entry holds only *in part*, its first lines say what replaced the rest.
 A *record* tells of runs or checks on the code of its time. A *superseded* design is kept for what it taught.
@@ -62,7 +62,6 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [one-planner](one-planner.md) | Weighing CPU, bytes and round trips, and proving the silent |
 | [hints](hints.md) | Why wide searches were late at their true density; hints before proofs; large archives first; what a keeper reads |
 | [buying-less](buying-less.md) | Fewer blind asks across sites, and the floor before most proofs |
-| [weights-by-sample](weights-by-sample.md) | Whether relevance needs every archive's statistics |
 | [weights-from-keepers](weights-from-keepers.md) | Counts of words in the tiers, so that relevance asks few |
 | [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |
 | [thin-rounds](thin-rounds.md) | Sharing a thin uplink between rounds of witnessing and word filters |
@@ -74,6 +73,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Superseded | Subject | By |
 | --- | --- | --- |
+| [weights-by-sample](weights-by-sample.md) | Whether a sample of archives can weigh words for relevance | [weights-from-keepers](weights-from-keepers.md) |
 | [scouts](scouts.md) | A floor for the page before most archives are asked | [outranking](outranking.md) |
 
 ## What a search means
@@ -117,7 +117,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [wake-ups](wake-ups.md), in part | The system calls and wake-ups of an ask at a head and its shelves; a shelf that is slow now and then |
 | [waking-less](waking-less.md) | The ledger of an ask and a call; threads, packets and the largest head; slow machines with one copy; sketches by time, which failed |
 | [page-cache](page-cache.md) | A cache of checked pages in place of faults: batches, its size, and fewer reads in fewer rounds |
-| [out-of-memory](out-of-memory.md) | Ten billion records on small shared machines: the deal, the load and a cold cache; the last figures for loads, counts and doubling |
+| [out-of-memory](out-of-memory.md), in part | Ten billion records on small shared machines: the deal, the load and a cold cache; the last figures for loads, counts and doubling |
 
 | Record | Subject |
 | --- | --- |
@@ -166,7 +166,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Superseded | Subject | By |
 | --- | --- | --- |
-| [read-leases](read-leases.md) | Fencing a second process of a mirror | [register](register.md), except for an unpaired mirror beside members of 0.3.0 |
+| [read-leases](read-leases.md) | Fencing a second process of a mirror | [register](register.md), except for a mirror that is not paired |
 | [mirror](mirror.md) | The mirror, and backups | [answering-mirrors](answering-mirrors.md) and [register](register.md) |
 | [pledges](pledges.md) | Ruling out a node that cannot speak | [witnessed-writes](witnessed-writes.md) and [retiring-areas](retiring-areas.md) |
 | [nodes-down](nodes-down.md) | What nodes that are down cost | [witnessed-writes](witnessed-writes.md) and [retiring-areas](retiring-areas.md) |
@@ -244,7 +244,6 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | Record | Subject |
 | --- | --- |
 | [check-of-the-last-fixes](check-of-the-last-fixes.md) | The promises at be52363d and 0a789970, from 2 to 300 members: cases and violations |
-| [last-check](last-check.md) | Each promise on the last code: cases and violations |
 | [last-check](last-check.md) | Every promise from 2 to 300 members, with orders, shared tiers and joining: cases and violations |
 | [check-of-one-register](check-of-one-register.md) | The one register, hidden records, hosted mirrors and changes, under load and faults |
 | [check-of-fail-over-and-shelves](check-of-fail-over-and-shelves.md) | Either machine, and shelves, under load and faults: cases and violations |
@@ -253,7 +252,6 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [check-of-the-first-fixes](check-of-the-first-fixes.md) | The first fixes after 0.4.0: replaced scripts, and leads with no test |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests and judges changed, review by review, and which are weaker for it |
 | [trial-of-the-builder](trial-of-the-builder.md) | The one builder, its parser and its byproducts against 916b90f9: cases and differences |
-| [changed-fault-tests](changed-fault-tests.md) | Which fault tests changed with the new formats, and which are weaker for it |
 | [trial-of-imports](trial-of-imports.md) | Held-back rows across releases, structures in cells, and stars |
 | [trial-of-pictures-and-followers](trial-of-pictures-and-followers.md) | Photographs, suggestions, weights and followers against hidden records, damage and restores |
 | [trial-of-words-and-loads](trial-of-words-and-loads.md) | The bulk import, tokenizer 5 across an upgrade, snippets, stems and the thesaurus |
@@ -286,7 +284,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [trial-of-the-page-cache](trial-of-the-page-cache.md) | The cache against 0.5.0 in small cgroups: many processes, large writes, damage and a stalled disk |
 | [trial-of-postings-and-waves](trial-of-postings-and-waves.md) | The section `postings` across releases and under damage; waves to paused and dead shelves |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.4.0 cost 1,000 nodes, a pair's writes and an import |
-| [full-size](full-size.md) | One and ten billion records, all mirrored, with the new planner and register; machines whose networks jam |
+| [full-size](full-size.md) | From one billion records up, on hundreds of machines: each run's question, figures and limits |
 | [versions-and-survey](versions-and-survey.md) | The fixed cost of versions, and the rate on the `survey` mix |
 | [hundred-million](hundred-million.md) | Why 100 million records fail on one machine, and the rate on the `holdout` mix |
 | [timer-and-releases-at-scale](timer-and-releases-at-scale.md) | What stopping the lookout's timer and lazy releases gain among 1,000 nodes |

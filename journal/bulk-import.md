@@ -1,5 +1,7 @@
 # A bulk import
 
+**Status: current.**
+
 **`import --bulk` takes 39 µs of CPU for a `field` record, for 85 at 916b90f9, and 65 for an incident in CSV, for 145. The targets were 12 and 40, and were missed. A record is compressed once, but still written twice.**
 
 ## The problem

@@ -106,3 +106,25 @@ So steady writes lose seven points. We did not protect a node's usual rate inste
 - In that run, one archive of 25 million records got 1,185 requests a second, on two cores that it shared with five members, and could answer 211. Its `busy` was true, and spoiled a tenth of all searches. Machines must be dealt by the asks to expect.
 - The alliance's price still swings, with a period of 0.75 s, at the onset of an overload.
 - **Loads into all archives still spoil searches.** Nothing was changed for them. A load that is let in runs to its end, and its merges have no price, so it must be paced inside the store.
+
+## Every defence, as it now stands
+
+[The manual](../docs/how-it-works.md#overload) explains bids, prices and lag.
+
+A node **keeps up** while it is behind, with something waiting for over 20 ms, for under 85% of its time. It then refuses no other member's request, however long it has stalled.
+If a third of the members are over 60 ms away, the target is at least 10 ms. A node that is behind for under half of its time then reports little of its stalls, and its searches use nearly all of their deadline.
+
+| Where | Defence |
+| --- | --- |
+| A planner | A search with a low `min_coverage` asks fewer members, and is not refused. A running search ends if the price leaps far above its bid |
+| A busy planner | Once it is behind for half of its time for want of a core, it limits the packets of its searches, and refuses the expensive ones first. That leaves time for gossip and for its archive. Replies that all come late count, so a full line or tunnel does too. Its mirror plans those that it would refuse |
+| A planner with a backlog | It refuses searches that have waited over 120 ms, and a seventh of their deadline, to begin. Running ones stop waiting early, so that their replies are on time |
+| A saturated archive | It answers `busy` to bids below its own price, and to requests that would wait half their time. A search has one bid everywhere, so all archives and shelves shed the same searches. |
+| An archive too slow to say `busy` | While two members lag by over 60 ms, a planner whose requests it keeps leaving unanswered sends it one in 3 s, until it replies. A raised `deadline_ms` always asks |
+| Any archive | It serves first the planners that have used least of its time, and answers identical expensive requests once. Requests that run over 10 ms share a few slots, so that short ones can pass |
+| An archive that waits for its disk | It runs up to 32 more requests meanwhile, unless a read has waited for over 40 ms. A request's first few waits do not make it a long one |
+| A node with under half a core | Clients' searches run before other members' requests, writes, handshakes and background work |
+| A load, which is any write of over 32 KiB | It yields first: it is held for up to 10 s, and never refused |
+| A small write | It is held for up to 2 s while an overload begins. It then bids like a cheap search, and lower if it is large, so it gets a 503 only after the expensive ones. That holds for one write to every ten requests that its node answers. More bid like expensive searches |
+| Slow witnesses | While several members lag by over 60 ms, a node's writes beyond two a second must bid too |
+| The links | All share one [paced queue](../docs/operating.md#the-uplink). Needless retries are limited to a tenth of the requests. Queues are bounded, so a paused peer blocks nobody. A host of many members is [sent less](jams.md) while its network is slow |

@@ -4,7 +4,7 @@
 
 ## The problem
 
-At the brief's density an ask costs 1 to 4 ms and reads the disk, and one with no floor reads about three times as much. A proof costs 12 µs.
+At the density of 60 billion records an ask costs 1 to 4 ms and reads the disk, and one with no floor reads about three times as much. A proof costs 12 µs.
 The run at full size has three sites, and there the planner sent twice the least asks, two thirds of them with no floor.
 
 **Method.** One alliance of `tidebench requests` was held in memory: 1,000 archives, 100 million abridged records of seed 7301, and a minute of writes.

@@ -1,7 +1,7 @@
 # The check of the first fixes after 0.4.0
 
-A record. Three independent testers found 35 bugs in 0.4.0, a few of them twice. Eight more each tried one group of fixes, and found 54, of which the fixes had caused 31.
-Those that are fixed have entries under [bugs](bugs/README.md), and the rest are in the [README](../README.md#known-issues).
+**Status: a record.** Three independent testers found 35 bugs in 0.4.0, a few of them twice. Eight more each tried one group of fixes, and found 54, of which the fixes had caused 31.
+Those that are fixed have entries under [bugs](bugs/README.md), and the rest are among the [known issues](../docs/known-issues.md).
 
 ## Scripts that were replaced
 

@@ -1,6 +1,6 @@
 # The figures of release 0.3.0
 
-A record of the runs that the manual gave for 0.3.0 and the commits before it. The code has since been redesigned. [Performance](../docs/performance.md) has the current figures.
+**Status: a record** of the runs that the manual gave for 0.3.0 and the commits before it. The code has since been redesigned. [Performance](../docs/performance.md) has the current figures.
 
 An answer is **good** if it is complete and back within 750 ms of the moment it was due. A rate **passes** if 99% of the
 answers are good, 99% of the writes are acknowledged, and none of the answers checked against a scan is wrong.

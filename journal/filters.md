@@ -27,7 +27,7 @@ Reading bodies takes 2.2 s a million records, which is what a segment without co
 | For each 16,384 docs, sorted values with their docs | Testing one doc costs its whole block |
 
 In the last, a range's docs lie together, sparse properties and lists are no special case, blocks load only when the walk reaches them, and a merge holds one block for each input.
-[docs/filtering.md](../docs/filtering.md#speed) has the times at 10 million. About 8 ms of each count is the walk over 156,000 leaves, since a lazy test cannot say how few docs it has.
+The times at 10 million are [below](#times-at-ten-million). About 8 ms of each count is the walk over 156,000 leaves, since a lazy test cannot say how few docs it has.
 
 | change | before | after |
 | --- | --- | --- |
@@ -47,6 +47,20 @@ Ingest, in segments of 25,000 records (`BenchmarkColumns`). The noise between ru
 
 The 0.2 bytes mark the tenth of the records whose `datetime` is null. With that, a test of `datetime` is settled by the rows' sort times. The parser notes whether a record
 has any further property, so the others are not read again. Those that have are read three times: for the manifest, the segment's summary and its columns.
+
+## Times at ten million
+
+One core of a busy AMD EPYC, 10 million records in memory with six properties that follow neither place nor time
+(`go test ./internal/storage/index -run - -bench 'Filter$' -filtered 10000000`):
+
+| Filter | Matches | First page | With a count |
+| --- | --- | --- | --- |
+| `mag > 5` | 895 | 1 ms | 12 ms |
+| `code = 'us00c0ffee'` | 0 | 17 ms | 13 ms |
+| `depth > 1 AND type = 'sonic boom' AND mag > 2` | 43 | 27 ms | 39 ms |
+| `NOT mag <= 5` | 895 | 7 ms | 49 ms |
+| `mag > 1.5` | 2.8 million | 0.5 ms | 15 ms |
+| `code LIKE '%c0ffee%'`, where every `code` differs | 2 | 920 ms | 860 ms |
 
 ## The census
 

@@ -1,5 +1,7 @@
 # Ten minutes at 100 million records, and the rate on `holdout`
 
+**Status: a record** of the code of its time.
+
 **Both targets are missed.** No rate that we tried passes at 100 million records, which do not fit in the memory of one machine. On `holdout` the rate is 2.25 times that of 0.3.0, and the target is three.
 
 Unless stated, 1,000 nodes had 30 cores of a virtual EPYC with 128 GiB, a new one for each table.

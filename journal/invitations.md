@@ -1,5 +1,7 @@
 # Joining by one code, and admissions that refuse no search
 
+**Status: current.**
+
 **The problem.** A model that tried the product as a steward found that joining took three commands, two files passed by hand and a key to compare.
 One admission refused searches for about 20 s. With five members running, a sixth admission refused them until the earlier newcomers started.
 

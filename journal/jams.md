@@ -1,5 +1,7 @@
 # Jams: why a host's network stayed full, and what ends it
 
+**Status: current.**
+
 ## The problem
 
 Both long [runs of a billion](full-size.md) failed because one machine's network jammed and stayed so. A machine there has 20 processes and 30,000 connections. Its network is a tunnel that is limited in packets, and has deep queues.

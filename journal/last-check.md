@@ -9,7 +9,7 @@ It found one outage: [a bulk on a thin line deposes a paired node](#a-bulk-depos
 
 | Source | Promises |
 | --- | --- |
-| The brief, and [promises](../docs/promises.md) | Saved. Deleted. No false elimination. True coverage. Versions only move forward, and forgeries are rejected. On time. Faults cost only time, and an old disk catches up before it answers |
+| The aims, and [promises](../docs/promises.md) | Saved. Deleted. No false elimination. True coverage. Versions only move forward, and forgeries are rejected. On time. Faults cost only time, and an old disk catches up before it answers |
 | The same page | Reads never go back. Writes apply in order. Hidden records stay hidden. `/changes` skips nothing |
 | [Querying](../docs/querying.md), [counting](../docs/counting.md) | Pages, orders, counts, buckets and stats are those of one index over the archives that are not missing |
 | [Pledges](../docs/pledges.md), [shelves](../docs/shelves.md) | One machine's fault costs no other archive. A mirror or the other shelf stands in. Machines heal unaided |

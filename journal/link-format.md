@@ -127,3 +127,14 @@ The files `v3_*.go`, and the calls into them wherever a connection has no sessio
 | Two copies of each retry, 5 ms apart | Bursts of loss last 10 ms. One more try at the last useful moment took their place |
 | Bodies of 256 KB | A fast line sends one at once, and a poor downlink's queue holds only two |
 | A key that outlives its circuit | Not built. Asks between a pair therefore fail for the one to four seconds in which a lost relay is replaced |
+
+## Jams, datagrams and losses, as built
+
+Once a host of several members has 1,000 connections, the others treat its links as one way. If nothing from there is answered within 0.5 s of the usual time, it is **jammed**:
+they hold back its streams and dials, drop most requests, and ping it until it answers promptly. If it answers only through a relay, its links move there. `link_jammed_hosts` shows that.
+
+On Linux, requests of up to 48 KB and replies of up to 128 KB go over UDP, once a test datagram has come back. They are encrypted with a key from the TLS connection, and never fragmented.
+If a path loses only long datagrams, the node finds a size that passes, down to 512 bytes, and tries longer ones again after 30 s.
+On links of 100 ms or more, and near a deadline, every four datagrams are followed by one of parity, so one may be lost. An overdue request is sent again, and over TCP after two unanswered tries.
+Datagrams are numbered, so a loss can be told from a stall. While a node finds under one in 8,000 lost, it sends no parity, and allows a reply 250 ms more, except on links that have lost one or met a limit of an uplink. `link_lossless` shows that.
+Among 250 hosts or more, it pings each host to which it has sent nothing for 20 s, since some networks forget idle pairs. Members on poor lines or behind NAT are spared that.

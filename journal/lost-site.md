@@ -1,5 +1,7 @@
 # Losing one site of three
 
+**Status: current.**
+
 ## The problem
 
 In the [run of a billion](full-size.md), cutting one site off left about 33% of the searches good, and 10% from 22 s on. Two thirds of the clients were on the larger side, and every archive had a mirror in another site, so we expected 67%.

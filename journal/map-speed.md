@@ -42,3 +42,18 @@ Now the first 50 rows are painted, and then the rest are built and the map is mo
 | 1,000 records with a common word | 516 | 407 | 591 | 620 |
 
 That is a trade: the list comes about 100 ms sooner, and the density up to 40 ms later. The list is what a reader looks at first. Most of what is left is Chromium drawing canvases without a GPU.
+
+## All the times
+
+Milliseconds from a change of address until the list is painted, and until the timeline and the density are too. Each is the median of 9 searches that no node had seen,
+in headless Chromium without a GPU, on a shared 32-core machine at a load average of about 25. The worst of the 9 took up to 2.9 times as long.
+
+| | 4 nodes, 10,000 records: list | all | 20 nodes, 4 million records: list | all |
+| --- | --- | --- | --- | --- |
+| 25 records in Chesapeake Bay | 148 | 304 | 160 | 304 |
+| 25 records with a common word | 156 | 210 | 172 | 399 |
+| their next page | 76 | 76 | 66 | 66 |
+| 25 records of all | 132 | 313 | 148 | 350 |
+| 1,000 records with a common word | 397 | 570 | 407 | 620 |
+| the network | 173 | 173 | 176 | 176 |
+| a first visit to the bay | 411 | 573 | 461 | 599 |

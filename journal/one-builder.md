@@ -1,5 +1,7 @@
 # One builder for flushes and loads
 
+**Status: current.**
+
 **A generated record now takes 12.1 µs to build and summarise, for 16.8 at 916b90f9. The target was 7, and was missed. Real records take 0.5 to 0.7 of what they did. Segments are the same, byte for byte.**
 [Later changes](loading-in-time.md#the-builder) took about another sixth off a generated record.
 

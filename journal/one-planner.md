@@ -107,3 +107,18 @@ This is `tidebench requests --mix survey --nodes 300 --records 3000000`, where t
 - **Hints.** Proofs are half of the bytes, and they would spare a poor planner's downlink some. But most bad answers come from slow and stalling machines, which hints do not help.
 - **64 groups of keepers.** With 128, a group has eight members, and its nearest good one is often 200 ms away. 64 would halve the probes, and double the layers that each member receives and keeps, which are already at their limits.
 - Bounds from a later page's cursor, and a first wave of two.
+
+## The rules, as they now stand
+
+These include the later changes of [buying-less](buying-less.md) and [hints](hints.md).
+
+- With round trips under 10 ms, waves start at four archives and double. Otherwise the best 2√n of n go first, or fewer if their bounds are tight, and then all that are still needed.
+- Further words are proved before a distant member is asked, if the keeper's round trip leaves time for the ask and a retry. Proofs are worth more for a large archive.
+- If over 128 archives are eligible for a newest-first page, near keepers first send **hints**: what each proof would show, with no path. Hints order the asks, and rule nobody out.
+  Proofs follow only for the archives that their hints put under the floor. A false hint costs an ask. While members are behind, over 32 archives whose proofs are late are not asked in their place.
+- A distant member is asked early enough to answer by the deadline, whatever its wave. If bounds are loose and the first floor spares under a tenth, all are asked at once.
+- An archive of over 32 million records is slow to seek several words with no area. It is asked within 70 ms, and for enough records to spare a second ask.
+- If a member is overdue or has failed, the planner fetches every proof that might make it unnecessary.
+- A member that is known to be down is still asked, in case it is back, but is hardly waited for.
+- A first reply carries up to 512 KiB of records. The rest come in pieces of 1 MiB, or 4 MiB from a distant member, which also compresses them.
+- A node on [a poor line or a slow machine](../docs/operating.md#a-poor-line-or-a-slow-machine) may hand the search to its mirror once it has ruled archives out.

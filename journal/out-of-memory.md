@@ -1,5 +1,7 @@
 # Ten billion records on small shared machines
 
+**Status: current in part.** [page-cache](page-cache.md) replaced the reading through faults, and [loading-in-time](loading-in-time.md) the deal and the load.
+
 The plan for [ten billion](full-size.md) has 165 servers of 3 cores, 12 GiB and 24 GB of disk, each with about six nodes and three shelves. It can be run once.
 Shelves had run only with a machine each, and with everything in memory. This is what we found before that run, by reading, by models, and on one archive of 16 million records.
 All figures are from five cores of a busy virtual machine, whose disk reads a page in about 0.1 ms and reads ahead 8 MB.

@@ -1,6 +1,6 @@
 # A cache of our own for segments' pages
 
-**Status: current.** It replaces the checksums of chunks in [late-damage](late-damage.md), and the reading through faults in [cold-store](cold-store.md).
+**Status: current,** but for its preload and equal shares, which [cold-start](cold-start.md) replaced. It replaces the checksums of chunks in [late-damage](late-damage.md), and the reading through faults in [cold-store](cold-store.md).
 Later work changed [its preload and its size](cold-start.md), [its rounds](cold-rounds.md), and [what waits in a fault](stalled-disk.md).
 
 ## The problem

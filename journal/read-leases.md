@@ -1,6 +1,6 @@
 # Two processes with one mirror's key
 
-**Status: superseded** by [register](register.md), except for an unpaired mirror beside members of 0.3.0.
+**Status: superseded** by [register](register.md), except for a mirror that is not paired.
 
 A mirror that had been level with its node answered until the witnesses told it of a later write, and it asked them every 3 s, and only while its node was away.
 So a copy of its folder could take over the link, and the first process went on answering. The simulation had no such fault. We gave it two:

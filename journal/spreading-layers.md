@@ -1,5 +1,7 @@
 # Layers without bursts: a tree of keepers, and tiers that two machines share
 
+**Status: current.**
+
 At [a billion records](full-size.md), two machines lost power, and 6 and 75 s later the networks of two others jammed. We guessed at a burst of layers.
 
 ## Was the guess right?

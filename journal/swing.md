@@ -1,6 +1,6 @@
 # Why goodput collapsed on 1,000 nodes, and the controller that replaced it
 
-**Status: current,** but for [the order in which writes and searches yield](writes-last.md).
+**Status: current,** but for the rules of [busy planners](busy-planners.md), and [the order in which writes and searches yield](writes-last.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Trial of closings, juries and notice
 
+**Status: a record** of the code of its time.
+
 A tester who wrote none of [these parts](terms.md) tried to break them. No archive was wrongly ruled out, no write was lost, and no deleted record came back. Three faults stopped the writes of running members.
 
 | Fault | State |

@@ -1,5 +1,7 @@
 # A trial of hints, and of a planner's backlog
 
+**Status: a record** of the code of its time.
+
 A tester who wrote neither tried [hints](hints.md) and [the new rules of admission](busy-planners.md). **No answer was wrong. The estimate of a planner's own backlog had two faults, both mended in ec7c3caa.**
 
 ## Hints

@@ -1,6 +1,6 @@
 # A trial of held-back rows, imports and stars
 
-**Status: record.**
+**Status: a record.**
 
 Real processes of this code and of 0.5.0 ran on four shared cores, at a load average of up to 480.
 

@@ -1,6 +1,6 @@
 # A trial of the slower pace, fewer keepers and the upgrade
 
-**A record** of d2948c5d against 916b90f9, by someone who wrote none of it. The machine and its disk were shared and busy, so **no passing rate could be found**. Each figure is one run.
+**Status: a record** of d2948c5d against 916b90f9, by someone who wrote none of it. The machine and its disk were shared and busy, so **no passing rate could be found**. Each figure is one run.
 None of 18,023 checked answers, in 38 runs among 120 nodes, was wrong.
 
 ## A gap in the lease

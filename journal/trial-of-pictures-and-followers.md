@@ -1,6 +1,6 @@
 # A trial of photographs, suggestions, weights and followers
 
-**Status: current.** The trier wrote none of them. All ran as real processes on three shared cores.
+**Status: a record.** The tester wrote none of them. All ran as real processes on three shared cores.
 
 ## Found
 

@@ -1,5 +1,7 @@
 # A trial of the section `postings`, and of waves to shelves
 
+**Status: a record** of the code of its time.
+
 Somebody who wrote none of these tried them with the real programs, on one busy machine, so no time is judged. A client kept its own copy of every record, with random ids and texts of 3 to 70 words.
 It held each page, some second pages and each count to that copy: for phrases, pairs of words, instants, areas and both orders. **No complete answer was wrong, and no record was lost or doubled.**
 

@@ -1,5 +1,7 @@
 # A trial of the one builder, its parser and its byproducts
 
+**Status: a record** of the code of its time.
+
 [That work](one-builder.md) was compared with 916b90f9 by someone who wrote none of it. The machine was shared and saturated, so nothing was timed.
 Odd records were generated: some 30 scripts mixed within a word, with marks, apostrophes, escapes, spaces between tokens, tracks of up to 1,500 points, misspelt names and hidden records. The five real files were mixed in.
 

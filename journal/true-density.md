@@ -1,6 +1,6 @@
 # Fifty archives at their true density
 
-**Status: current.**
+**Status: a record** of the code of its time.
 
 ## The question, written before the run
 

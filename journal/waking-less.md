@@ -2,7 +2,7 @@
 
 **Status: current.** It follows [wake-ups](wake-ups.md).
 
-At the brief's density, on machines of two cores, an ask took 2.2 to 4 ms of CPU, and the index had about a third of that. Their network is a tunnel that takes about 35 µs for each packet at each end.
+At the density of 60 billion records, on machines of two cores, an ask took 2.2 to 4 ms of CPU, and the index had about a third of that. Their network is a tunnel that takes about 35 µs for each packet at each end.
 Searches failed at the one to three hottest machines, while the median one was half idle.
 
 **Method.** `bench/rehearse.sh` with 12 servers of two cores each, on five real cores of a busy machine, and MTU 1,500. 24 archives had 10 or 6 million `field` records, and 22 shelves with one copy.

@@ -1,5 +1,7 @@
 # Relevance cannot take its weights from a sample
 
+**Status: superseded** by [weights-from-keepers](weights-from-keepers.md).
+
 ## The problem
 
 A first page by relevance asks every member for its statistics: about 1,050 requests among 1,000, and any absent member spoils it. The weights may become estimates, if 99% of a page's records stay those of one index.

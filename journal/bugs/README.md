@@ -25,20 +25,21 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
 | One liar can give a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
-| `"truncated": false` cancels a cursor | [flag-cancelled-a-cursor](flag-cancelled-a-cursor.md) |
 | Under a new charter, a pair that cannot be dialled waits for its steward | [new-charter-stranded-a-guest](new-charter-stranded-a-guest.md) |
 | A proxy that adds no header can pass for a local program | [bare-proxy-opened-a-private-node](bare-proxy-opened-a-private-node.md) |
 | A machine whose clocks stood still keeps its lease | [stopped-clocks-kept-beats-young](stopped-clocks-kept-beats-young.md) |
 | A lone node that starts with a slow clock hides records whose embargo has ended | [a-lone-slow-clock-hid-records](a-lone-slow-clock-hid-records.md) |
 | Among over 600 archives, a cursor can miss a loss | [cursors-hash-was-short](cursors-hash-was-short.md) |
 | A part can lose rows that equal another part's | [notes-of-parts-knew-no-rows](notes-of-parts-knew-no-rows.md) |
-| A boat's new row can pass for a hidden one with a corrected time | [hiding-spread-along-a-log](hiding-spread-along-a-log.md) |
 | A stray hidden row can hide its namesake | [other-tables-rows-hid-records](other-tables-rows-hid-records.md) |
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
-| A returning record's embargo becomes a hiding on shore | [embargo-became-a-shores-hiding](embargo-became-a-shores-hiding.md) |
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | An overtaken sync can add a row whose delete was purged | [sync-adds-rows-after-a-restart](sync-adds-rows-after-a-restart.md) |
-| A followed row can return as public after a new token and a new path | [followed-row-returns-as-public](followed-row-returns-as-public.md) |
+| A hidden row can return as public across the upgrade from 0.5.0 | [hidden-rows-across-the-upgrade](hidden-rows-across-the-upgrade.md) |
+| An export can outlast a restore, with lost records in it | [export-outlasted-a-restore](export-outlasted-a-restore.md) |
+| A cached file can confirm its own gap | [cached-page-hid-a-row](cached-page-hid-a-row.md) |
+| A boat's copy can bring back a deleted record | [boats-copy-revived-a-record](boats-copy-revived-a-record.md) |
+| A bucket's late delete can break a backup | [late-delete-breaks-a-backup](late-delete-breaks-a-backup.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
@@ -58,7 +59,6 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | Round trips of several seconds break links | [long-round-trips-broke-links](long-round-trips-broke-links.md) |
 | A mirror's copy behind NAT does not exit, and a restart there is noticed late | [copies-behind-nat](copies-behind-nat.md) |
 | A node that is killed during a bulk load spoils searches for words | [down-node-spoiled-words](down-node-spoiled-words.md) |
-| A down archive spoils every first page by relevance | [weights-without-a-member](weights-without-a-member.md) |
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
 | A progressive JPEG with restart markers is refused | [progressive-with-restarts](progressive-with-restarts.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
@@ -77,6 +77,10 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
 | The first bulk over a thin line can fail | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
 | One slow witness can stop writes on a thin line that is not yet measured | [slow-witness-on-a-thin-line](slow-witness-on-a-thin-line.md) |
+| One wrong clock can speak for all members that have no address | [one-clock-had-two-says](one-clock-had-two-says.md) |
+| A node can take its mirror's own connection for a copy's | [own-connection-passed-for-a-copy](own-connection-passed-for-a-copy.md) |
+| `backup --keep` can make no room | [keep-made-no-room](keep-made-no-room.md) |
+| Some pages fail a read | [whole-pages-failed-a-read](whole-pages-failed-a-read.md) |
 | Outages that stay | [outages-that-stay](outages-that-stay.md) |
 | A heavy client gets a light one refused at another node | [light-client-in-an-empty-gate](light-client-in-an-empty-gate.md) |
 | Among three, an archive stops if another member does while its mirror leads | [stand-in-kept-the-lead-among-three](stand-in-kept-the-lead-among-three.md) |
@@ -92,9 +96,9 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 - [The quick tokenizer left marks out of order after a letter with a nukta](marks-after-a-nukta-letter.md)
 - [A star left its phrase, so a delete removed other records](star-left-its-phrase.md)
-- [Some legal areas could never be searched](costly-geometry.md) **(open)**
-- [The bound on one archive's sway changed honest pages, and did not hold](weights-not-of-one-index.md) **(open)**
-- [A pause, a stopped member or `max_fanout` changed a complete page by relevance](weights-without-a-member.md) **(open)**
+- [Some legal areas could never be searched](costly-geometry.md)
+- [The bound on one archive's sway changed honest pages, and did not hold](weights-not-of-one-index.md)
+- [A pause, a stopped member or `max_fanout` changed a complete page by relevance](weights-without-a-member.md)
 - [One record with many apostrophes hung whoever matched a phrase against it](apostrophes-hung-a-phrase.md)
 - [The buckets shown were not always the largest, and the answer did not say so](buckets-not-the-largest.md)
 - [Case counted in Cherokee](cherokee-case.md)
@@ -129,9 +133,9 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Manifests and gossip
 
-- [A node that stopped amid new words spoiled every search for words](down-node-spoiled-words.md) **(open)**
-- [A lying relay and a wrong clock made an old beat young](old-beat-made-young.md) **(open)**
-- [A node's own version dipped, and two writes shared a token](own-version-dipped.md) **(open)**
+- [A node that stopped amid new words spoiled every search for words](down-node-spoiled-words.md)
+- [A lying relay and a wrong clock made an old beat young](old-beat-made-young.md)
+- [A node's own version dipped, and two writes shared a token](own-version-dipped.md)
 - [False ages put off a neighbour's folds](false-ages-put-off-folds.md)
 - [A MAC stood in for a manifest's signature](mac-stood-for-signature.md)
 - [A node spoiled unrelated searches just after a long cut had healed](return-from-a-cut.md)
@@ -159,9 +163,9 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Links
 
-- [Among 1,000 members, answers were incomplete a minute after a start](cold-links.md) **(open)**
-- [A copy of a machine behind NAT took its original's links](copies-behind-nat.md) **(open)**
-- [Links broke once the round trip passed 1 s](long-round-trips-broke-links.md) **(open)**
+- [Among 1,000 members, answers were incomplete a minute after a start](cold-links.md)
+- [A copy of a machine behind NAT took its original's links](copies-behind-nat.md)
+- [Links broke once the round trip passed 1 s](long-round-trips-broke-links.md)
 - [A slow name server kept every link down](slow-name-server.md)
 - [After a restart of all, one machine never got its links back](storm-of-dials.md)
 - [Writes resumed late after a cut that dropped packets](writes-resumed-late.md)
@@ -177,11 +181,11 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Witnesses and pledges
 
-- [Notice moved every ward to the last members to stop](notice-moved-all-to-the-last.md) **(open)**
-- [After a fork, a lift waits for every member](a-lift-waits-for-all-after-a-fork.md) **(open)**
+- [Notice moved every ward to the last members to stop](notice-moved-all-to-the-last.md)
+- [After a fork, a lift waits for every member](a-lift-waits-for-all-after-a-fork.md)
 - [Amid an upgrade, witnesses closed a running member for good](an-upgrade-closed-a-running-member.md)
-- [After a reset of its witnesses, a node with a mirror takes no writes for 40 s](reset-stops-mirrored-writes.md) **(open)**
-- [What the quorums cannot bear](what-the-quorums-cannot-bear.md) **(open)**
+- [After a reset of its witnesses, a node with a mirror takes no writes for 40 s](reset-stops-mirrored-writes.md)
+- [What the quorums cannot bear](what-the-quorums-cannot-bear.md)
 - [A write rested on a bare quorum although all witnesses were up](bare-quorum.md)
 - [A change of witnesses stood still for 10 s after a cut had healed](handover-stalled-after-a-cut.md)
 - [A pledge's header could leave before it was saved](header-left-unsaved.md)
@@ -190,7 +194,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [Members that restarted together forgot a down node's mirror](pledge-forgotten-with-the-views.md)
 - [Removing a running member while another was off stopped all writes](removal-stopped-writes.md)
 - [A reset drew the same dead witnesses](reset-drew-the-dead.md)
-- [A reset of witnesses stops a node that restarted while it was pairing](reset-amid-pairing.md) **(open)**
+- [A reset of witnesses stops a node that restarted while it was pairing](reset-amid-pairing.md)
 - [A restart soon after a reset left a node pledging anything for good](restart-amid-a-reset.md)
 - [A node that stopped while it changed its pledge spoiled every search](stop-in-a-change-of-pledge.md)
 - [Settings that named no pledge gave `area`](unnamed-pledge-was-area.md)
@@ -223,14 +227,14 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Old disks, copies and clones
 
-- [A node takes its mirror's own connection for a copy's](own-connection-passed-for-a-copy.md) **(open)**
-- [The original of a cloned machine went on answering](clone-and-original.md) **(open)**
-- [Three kinds of restored copy passed for the folder itself](copy-put-back-in-place.md) **(open)**
-- [The others ruled out a founder that had gone back to being alone](founder-once-alone.md) **(open)**
-- [A start waited needlessly for `vouch`](needless-vouch.md) **(open)**
-- [A write that was refused stops the process that took over](refused-write-stops-a-clone.md) **(open)**
-- [A snapshot passed after a reset of witnesses, or after new stewards had dropped steps](snapshot-across-a-stewards-step.md) **(open)**
-- [A node whose writes nobody witnessed missed a rollback, and ran beside its copy](unwitnessed-rollback.md) **(open)**
+- [A node takes its mirror's own connection for a copy's](own-connection-passed-for-a-copy.md)
+- [The original of a cloned machine went on answering](clone-and-original.md)
+- [Three kinds of restored copy passed for the folder itself](copy-put-back-in-place.md)
+- [The others ruled out a founder that had gone back to being alone](founder-once-alone.md)
+- [A start waited needlessly for `vouch`](needless-vouch.md)
+- [A write that was refused stops the process that took over](refused-write-stops-a-clone.md)
+- [A snapshot passed after a reset of witnesses, or after new stewards had dropped steps](snapshot-across-a-stewards-step.md)
+- [A node whose writes nobody witnessed missed a rollback, and ran beside its copy](unwitnessed-rollback.md)
 - [A snapshot brought `accept-loss` back, and gave up later writes unasked](accept-loss-came-back.md)
 - [A clone from amid a change of witnesses kept its lease](lease-amid-a-change.md)
 - [Four ways past the wait for a clone's original](clone-outran-the-lease.md)
@@ -251,14 +255,14 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Rosters, stewards and newcomers
 
-- [A member on one side of a fork never learnt of the other](fork-stranded-a-member.md) **(open)**
-- [A merge can repeat a reset of witnesses](merge-repeats-a-reset.md) **(open)**
-- [After a merge, a node with no records answered for its namesake](namesake-answered-after-a-merge.md) **(open)**
-- [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md) **(open)**
-- [A merge can stop the healthy majority, or a leading mirror](merge-reopens-too-many.md) **(open)**
+- [A member on one side of a fork never learnt of the other](fork-stranded-a-member.md)
+- [A merge can repeat a reset of witnesses](merge-repeats-a-reset.md)
+- [After a merge, a node with no records answered for its namesake](namesake-answered-after-a-merge.md)
+- [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md)
+- [A merge can stop the healthy majority, or a leading mirror](merge-reopens-too-many.md)
 - [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md)
-- [A dropped admission had sound cursors refused](a-drop-refused-sound-cursors.md) **(open)**
-- [A later mirror let a cursor pass a dropped admission](later-mirror-knew-no-drop.md) **(open)**
+- [A dropped admission had sound cursors refused](a-drop-refused-sound-cursors.md)
+- [A later mirror let a cursor pass a dropped admission](later-mirror-knew-no-drop.md)
 - [A sound cursor got a 503 for ever](a-cursor-waited-for-ever.md)
 - [A cursor that outlived one drop missed the next](a-cursor-missed-a-second-drop.md)
 - [A later mirror skipped a delete for a planner of 0.4.0](later-mirror-skipped-a-delete.md)
@@ -289,12 +293,12 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 - [A node that had heard a tail while unpaired never led](tail-heard-while-unpaired.md)
 - [A hosted mirror stopped learning its host's rosters](hosted-mirror-was-left-behind.md)
-- [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md) **(open)**
+- [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md)
 - [A dropped mirror answered without a write that its node had shown](dropped-mirror-lacked-a-shown-write.md)
 - [A half-dead machine kept its sound partner from serving](half-dead-machine.md)
-- [A mirror that is cut from its node alone serves nothing of its archive](no-relay-within-a-pair.md) **(open)**
-- [A paired node whose only witness was removed needed nobody's word](only-witness-removed.md) **(open)**
-- [Rare seeds in which a paired archive fails](paired-seeds.md) **(open)**
+- [A mirror that is cut from its node alone serves nothing of its archive](no-relay-within-a-pair.md)
+- [A paired node whose only witness was removed needed nobody's word](only-witness-removed.md)
+- [Rare seeds in which a paired archive fails](paired-seeds.md)
 - [A failed write kept a sound mirror from answering](failed-write-silenced-the-mirror.md)
 - [A record that a full mirror could not store held up every delete](full-mirror-holds-deletes.md)
 - [A copy of a mirror was not fenced beside members of 1a33730](mirror-copy-among-old-members.md)
@@ -373,7 +377,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## The store, damage and full disks
 
-- [A few bad pages cost a whole segment](segment-lost-whole.md) **(open)**
+- [A few bad pages cost a whole segment](segment-lost-whole.md)
 - [One bad page in the log or the catalogue cost acknowledged records](bad-page-in-log-or-catalogue.md)
 - [Five bad pages that held no record cost a whole segment](both-copies-of-the-checksums.md)
 - [One bad page beside the records cost thousands of them](damage-beside-the-records.md)
@@ -460,7 +464,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [Some whole pages failed a read](whole-pages-failed-a-read.md)
 - [A redirect gave an address's key to another server](referer-had-the-key.md)
 - [A source's command outlived a node that was killed](command-outlived-its-node.md)
-- [Ended embargoes make a cursor too long for a URL](embargoes-lengthen-a-cursor.md) **(open)**
+- [Ended embargoes make a cursor too long for a URL](embargoes-lengthen-a-cursor.md)
 - [A boat forgot its deletes and its refused records](boat-forgot-deletes-and-refusals.md)
 - [With `changed_column`, edits were missed or misread](changed-rows-missed-or-misread.md)
 - [A cursor of `/changes` served a reader who saw less](cursor-served-another-reader.md)
@@ -468,7 +472,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [`forward` missed a loss on shore](forward-missed-a-loss-on-shore.md)
 - [A forward took over records that were not its own, or counted them as sent](forward-took-the-shores-records.md)
 - [A source could hang unseen, fill the disk, or end the node](hung-source-looked-healthy.md)
-- [A cursor for now was taken for the start, and hid deletes](now-was-taken-for-the-start.md) **(open)**
+- [A cursor for now was taken for the start, and hid deletes](now-was-taken-for-the-start.md)
 - [`forward --from now` and `watch` began when the link came](now-was-when-the-link-came.md)
 - [A table that was reloaded in PostgreSQL was read as empty](reloaded-table-read-as-empty.md)
 - [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
@@ -512,7 +516,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A shelf that could not store its orders counted as down, or forgot them](shelf-could-not-store-its-orders.md)
 - [A draft that became a segment during a purge outlasted it](late-segment-outlasted-a-purge.md)
 - [Byproducts outlived a segment that vanished from a running shelf](byproducts-outlived-a-lost-segment.md)
-- [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md) **(open)**
+- [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md)
 - [A shelf on a read-only disk did not start](read-only-shelf-did-not-start.md)
 - [A purge that failed on the former data had already destroyed its files](failed-purge-spoiled-the-former-data.md)
 
@@ -520,7 +524,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 - [A hidden photograph was published under another path](hidden-photograph-under-another-path.md)
 - [The log named a purged record](log-named-a-purged-record.md)
-- [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md) **(open)**
+- [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md)
 - [A boat's embargo ended a shore's hiding](returning-row-under-an-embargo.md)
 - [An undo overwrote a hiding and a delete](undo-overwrote-a-hiding.md)
 - [An old note hid a row that had been published](old-note-hid-a-published-row.md)
@@ -533,9 +537,9 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
 - [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
-- [Extents tell of a record that was just hidden](outline-tells-of-a-record-just-hidden.md) **(open)**
+- [Extents tell of a record that was just hidden](outline-tells-of-a-record-just-hidden.md)
 - [A hidden record stayed in extents while its paired node was down](mirror-kept-a-hidden-record-in-extents.md)
-- [Among three, a mirror kept a lead that it took for a hiding](stand-in-kept-the-lead-among-three.md) **(open)**
+- [Among three, a mirror kept a lead that it took for a hiding](stand-in-kept-the-lead-among-three.md)
 - [A simulated node did not take back a clock that was ahead](simulated-start-skipped-a-task.md)
 - [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
 - [A stored record with a misnamed visibility could not be hidden](a-misnamed-record-could-not-be-hidden.md)
@@ -574,6 +578,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [Rows that were imported under a fast clock lacked their source's embargo](fast-clock-dropped-an-embargo.md)
 - [`forward --from now` was tied to a token](from-now-was-tied-to-a-token.md)
 - [The write of a hidden record crashed a mirror whose store was closed](hiding-crashed-a-closed-mirror.md)
+- [A returning record's embargo became a hiding on shore](embargo-became-a-shores-hiding.md)
 - [One hidden record went on hiding a boat's new rows](hiding-spread-along-a-log.md)
 - [A hiding stayed behind when a row or its source got another name](hiding-stayed-with-the-old-name.md)
 - [Only 1,000 hidden records stayed so through a boat's correction](hidings-past-a-thousand.md)
@@ -608,9 +613,9 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Deletes and the replies that they wait for
 
-- [The kernel sent a record again after its delete was acknowledged](record-sent-again-after-delete.md) **(open)**
-- [A record that waited in the machine's own queue left after its delete was acknowledged](record-waits-in-the-uplink.md) **(open)**
-- [Deletes at healthy nodes take over 5 s while planners are killed or paused](slow-deletes-beside-stopped-planners.md) **(open)**
+- [The kernel sent a record again after its delete was acknowledged](record-sent-again-after-delete.md)
+- [A record that waited in the machine's own queue left after its delete was acknowledged](record-waits-in-the-uplink.md)
+- [Deletes at healthy nodes take over 5 s while planners are killed or paused](slow-deletes-beside-stopped-planners.md)
 - [`delete` removed a record that had been written again with the same content](delete-after-equal-rewrite.md)
 - [A delete missed the other machine's rewrite](delete-missed-the-other-machines-rewrite.md)
 - [A delete waited for ever for a mirror's later searches](delete-waited-for-later-searches.md)
@@ -624,8 +629,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Overload and lateness
 
-- [A short stall of a large alliance refuses broad searches](a-burst-is-priced.md) **(open)**
-- [Replies are late in an overload, and at a starved start](late-in-an-overload.md) **(open)**
+- [A short stall of a large alliance refuses broad searches](a-burst-is-priced.md)
+- [Replies are late in an overload, and at a starved start](late-in-an-overload.md)
 - [A refused search was late while the log's disk stalled](a-refusal-waited-for-its-log-line.md)
 - [A 429 came after the deadline](a-429-came-late.md)
 - [A search that needed no archive was late in a backlog](late-for-a-date.md)
@@ -642,8 +647,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Memory
 
-- [A bulk of words or names that never repeat took far more memory than it was charged](distinct-words-memory.md) **(open)**
-- [Writes, listings and patches took more than their budget](writes-passed-their-budget.md) **(open)**
+- [A bulk of words or names that never repeat took far more memory than it was charged](distinct-words-memory.md)
+- [Writes, listings and patches took more than their budget](writes-passed-their-budget.md)
 - [The cache of pages kept its memory when writes needed it](cache-kept-its-memory.md)
 - [A bulk of plain lines took 40 times its size](bulk-of-lines-memory.md)
 - [One search of 6 KB took gigabytes at the member that was asked](repeated-word-memory.md)
@@ -658,7 +663,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [An order by a text, conditions at `/collections`, and lists through GDAL were passed over](answers-passed-over-the-question.md)
 - [A mirror with no tokens yet refused a search with no coverage](no-coverage-before-the-tokens.md)
 - [A mirror's `/metrics` failed while it was opening](metrics-of-an-opening-mirror.md)
-- [GDAL got too few rows, or none](gdal-got-too-few-rows.md) **(open)**
+- [GDAL got too few rows, or none](gdal-got-too-few-rows.md)
 - [Under some `base_url`s a record was 404 at its own link](base-url-404.md)
 - [A blank list in a POST hid every match](blank-list.md)
 - [A blank list made a listing select its whole source](blank-widened-a-listing.md)
@@ -684,9 +689,10 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Reading files
 
-- [A progressive JPEG with restart markers is called damaged](progressive-with-restarts.md) **(open)**
-- [Other inputs got past the fixes to imports and commands](other-inputs-of-the-same-kinds.md) **(open)**
-- [Stand-in dates were guessed, and NaN was a word](stand-in-dates.md) **(open)**
+- [A progressive JPEG with restart markers is called damaged](progressive-with-restarts.md)
+- [Other inputs got past the fixes to imports and commands](other-inputs-of-the-same-kinds.md)
+- [`"truncated": false` cancelled a cursor](flag-cancelled-a-cursor.md)
+- [Stand-in dates were guessed, and NaN was a word](stand-in-dates.md)
 - [A workbook's hemisphere was dropped with its number format](hemisphere-in-a-format.md)
 - [LibreOffice's early dates were a day late](libreoffice-early-dates.md)
 - [A lost bracket cost the rest of a file, or made a record of a part](lost-bracket.md)
@@ -716,8 +722,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Ids of rows, and `--sync`
 
-- [`--sync` deleted records that it should have kept](sync-trusted-guesses.md) **(open)**
-- [Rows with different ids were taken for twins](twins-by-respelled-ids.md) **(open)**
+- [`--sync` deleted records that it should have kept](sync-trusted-guesses.md)
+- [Rows with different ids were taken for twins](twins-by-respelled-ids.md)
 - [A table that was saved again doubled its records](resaved-numbers-doubled.md)
 - [Rows without ids were stored twice](rows-stored-twice.md)
 - [Ids that two collections share went by the order of the rows](shared-ids-went-by-order.md)
@@ -731,13 +737,13 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
 - [A followed source loaded a read from before a fail-over](followed-source-loaded-a-stale-read.md)
 - [A sync that was overtaken lifted the newer one's setting](older-sync-lifted-a-setting.md)
-- [Parts that came during every read starved a followed source](parts-starved-a-followed-source.md) **(open)**
-- [An overtaken sync added deleted rows after a restart, or beside the 0.4.0 command](sync-adds-rows-after-a-restart.md) **(open)**
-- [A job whose syncs always overlap adds no new rows](overlapping-syncs-add-no-rows.md) **(open)**
+- [Parts that came during every read starved a followed source](parts-starved-a-followed-source.md)
+- [An overtaken sync added deleted rows after a restart, or beside the 0.4.0 command](sync-adds-rows-after-a-restart.md)
+- [A job whose syncs always overlap adds no new rows](overlapping-syncs-add-no-rows.md)
 - [`forward` blamed another alliance for every refused cursor](forward-blamed-another-alliance.md)
-- [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md) **(open)**
+- [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md)
 - [Two syncs that overlapped stopped each other](two-syncs-stopped-each-other.md)
-- [A followed row returned as public after a new write token](followed-row-returns-as-public.md) **(open)**
+- [A followed row returned as public after a new write token](followed-row-returns-as-public.md)
 - [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)
@@ -769,10 +775,10 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [The map's save missed a record whose date had just been corrected](save-missed-a-date-just-corrected.md)
 - [An export that was resumed at another member had parts of two archives' own records](export-resumed-at-another-member.md)
 - [A resume that was refused left its pages in the export](refused-resume-kept-its-pages.md)
-- [An export outlasted a restore, with lost records in it](export-outlasted-a-restore.md) **(open)**
+- [An export outlasted a restore, with lost records in it](export-outlasted-a-restore.md)
 - [An export that was killed in a container never ran again](killed-export-blocked-its-container.md)
 - [An export of a mirror's folder had no licence](mirrors-export-lacked-the-licence.md)
-- [A point that was moved in an export kept its `bbox`](moved-point-kept-its-bbox.md) **(open)**
+- [A point that was moved in an export kept its `bbox`](moved-point-kept-its-bbox.md)
 
 ## Commands and settings
 
@@ -798,7 +804,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A change of mirror closed the client port](change-of-mirror-closed-the-port.md)
 - [`status --json` printed a row's control characters](status-json-printed-controls.md)
 - [`--area` ignored its file's `crs`](area-ignored-its-crs.md)
-- [A `steward init` that is killed can leave an empty key](killed-steward-init.md) **(open)**
+- [A `steward init` that is killed can leave an empty key](killed-steward-init.md)
 - [A search that was not UTF-8 lost its letters](search-in-another-encoding.md)
 
 ## The map

@@ -1,4 +1,6 @@
-# A returning record's embargo becomes a hiding on shore (open)
+# A returning record's embargo becomes a hiding on shore
+
+**Closed since.** [Holding back new rows](../held-back.md) cured it, and the test is now `sourcetest.TestABoatsEmbargoDoesNotBecomeAShoresHiding`.
 
 **Found by** the independent tester of the fixes to undos and forwards (logs-6).
 

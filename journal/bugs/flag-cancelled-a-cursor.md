@@ -1,4 +1,6 @@
-# `"truncated": false` cancels a cursor (open)
+# `"truncated": false` cancels a cursor
+
+**Closed since.** `sourcetest.TestAPageIsToldByTheWordsOfItsMembers` has this page, and the script is gone.
 
 **Found by** the independent tester of the last repairs (repairs-3).
 

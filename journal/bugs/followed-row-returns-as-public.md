@@ -1,5 +1,7 @@
 # A followed row returned as public after a new write token
 
+**Closed since.** [Holding back new rows](../held-back.md) replaced the notes, and with them what stayed.
+
 **Found by** the independent tester of exports and connectors, by reading.
 
 **How it showed.** A record of a followed source is hidden by a `PATCH`, and its row leaves the source. The node gets a new write token, and the row returns. Its record is public.

@@ -1,6 +1,6 @@
 # A late planner hung up with no coverage
 
-**Found by** the review of the manual against the brief (K195).
+**Found by** the review of the manual against the project's aims.
 
 **How it showed.** A page whose records expired after it was made, and before its first byte left, ended in a closed connection. A pause or a lack of CPU can fall between the two.
 

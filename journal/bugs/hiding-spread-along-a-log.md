@@ -1,5 +1,7 @@
 # One hidden record went on hiding a boat's new rows
 
+**Closed since.** [Holding back new rows](../held-back.md) replaced the guess, and with it what was left.
+
 **Found by** the independent tester of the fixes to imports and boats (boats-2).
 
 **How it showed.** When a hidden row aged out of a rolling log with no ids, that night's new rows were hidden, and passed it on in turn.

@@ -2,6 +2,8 @@
 
 **Found by** the independent testers of imports and boats, and the review of known bugs.
 
+[Holding back new rows](../held-back.md) has since cured the cases of `TestKnownRowsThatLoseTheirHiding` and `TestKnownNewRowThatPassesForACorrectedTime`.
+
 **Cause.** In most of these, two histories give the same bytes and need opposite results. Each cure below was built and run, and then dropped.
 
 | Test | The same bytes also mean | Cure that was tried | What it did |

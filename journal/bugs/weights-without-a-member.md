@@ -1,5 +1,7 @@
 # A pause, a stopped member or `max_fanout` changed a complete page by relevance
 
+**Closed since.** [Keepers now count the words](../weights-from-keepers.md), and the weights are estimates that the reply gives. No archive is missing for want of its counts.
+
 **Found by** the independent tester of searches (search-1, search-3).
 
 **How it showed.** One of three equal archives paused for 0.3 s, and answered in time. The page was `complete`, and had none of the best ten records.

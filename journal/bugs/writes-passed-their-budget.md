@@ -21,7 +21,7 @@ A batch of records to summarise also ends at a bound on its text, properties and
 
 **Under a cap.** With `GOMEMLIMIT` at 900 MiB and a watch that ends the node at 1 GiB, the scripts of port-5, -8, -9, -10 and -13 peaked at 714, 28, 91, 28 and 654 MiB. No run had a cgroup's limit.
 
-**Still open** for [some bulks](distinct-words-memory.md).
+[Some bulks](distinct-words-memory.md) were cured later.
 
 **Test.** `api.TestTheLargestWriteFitsItsBudget`, `TestSmallRequestsThatReadLargeRecordsWaitForMemory`, `TestAHostThatNoNameCouldBeIsRefused`,
 `summary.TestFewRecordsOfManyWordsOrBoxesAreSummarisedInBatches`.
