@@ -12,7 +12,7 @@ func TestKnownEmptyKeyThatIsNotMadeAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	if _, err := CreateKey(path); err == nil {
-		t.Fatal("the README should say otherwise")
+		t.Fatal("docs/known-issues.md should say otherwise")
 	}
 	t.Log("fails as expected")
 }

@@ -31,7 +31,7 @@ func TestKnownHangUpWhenMemoryIsShort(t *testing.T) {
 		return err
 	}
 	if ample, short := search(memory.NewBudget(1<<20)), search(memory.NewBudget(0)); ample != nil || short == nil {
-		t.Fatalf("wanted no reply only when memory is short, as the README says, and got %v and %v", ample, short)
+		t.Fatalf("wanted no reply only when memory is short, as docs/known-issues.md says, and got %v and %v", ample, short)
 	}
 	t.Log("fails as expected")
 }

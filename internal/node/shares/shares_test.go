@@ -154,7 +154,7 @@ func TestKnownLightClientAtANodeThatTheHeavyOneSpares(t *testing.T) {
 		g := New(2)
 		for range 10 {
 			if time.Sleep(time.Second); refusedAtOnce(g, visitor) {
-				t.Fatal("a node's only client is favoured in an overload, so the README should not say that it is refused")
+				t.Fatal("a node's only client is favoured in an overload, so docs/known-issues.md should not say that it is refused")
 			}
 		}
 		t.Log("fails as expected")

@@ -38,7 +38,7 @@ func TestKnownLateDeleteThatBreaksABackup(t *testing.T) {
 		must(t, disk.Remove(file))
 	}
 	if _, err := b.recordsIn(disk, name); err == nil {
-		t.Fatal("the README should say otherwise")
+		t.Fatal("docs/known-issues.md should say otherwise")
 	}
 	t.Log("fails as expected")
 }
@@ -57,7 +57,7 @@ func TestKnownVaultWithNoRoomForALock(t *testing.T) {
 		return nil
 	})
 	if _, err := (Vault{Folder{disk}}).Add(t.Context(), a.Source, Options{Keep: 1}); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("the README should say otherwise: %v", err)
+		t.Fatalf("docs/known-issues.md should say otherwise: %v", err)
 	}
 	t.Log("fails as expected")
 }
@@ -75,7 +75,7 @@ func TestKnownBackupThatEveryListingHides(t *testing.T) {
 	}}}.Add(t.Context(), b.Source, Options{Keep: 1})
 	must(t, err)
 	if _, err := a.recordsIn(disk, first); err == nil {
-		t.Fatal("the README should say otherwise")
+		t.Fatal("docs/known-issues.md should say otherwise")
 	}
 	t.Log("fails as expected")
 }

@@ -110,7 +110,7 @@ func TestAFullDiskForgetsNoDeleteBeforeItIsForwarded(t *testing.T) {
 // This is expected to fail. A node that does not forward knows of nobody who needs the deletes.
 func TestKnownFullDiskThatForgetsDeletes(t *testing.T) {
 	if remembered, err := goneAfterAFullDisk(t, 0, func() uint64 { return math.MaxUint64 }); remembered == deletes && err == nil {
-		t.Fatal("this known bug no longer shows: take it out of the README")
+		t.Fatal("this known bug no longer shows: take it out of docs/known-issues.md")
 	}
 }
 
@@ -198,7 +198,7 @@ func TestKnownFullMirrorThatKeepsItsLogForAListOfDeletes(t *testing.T) {
 			return nil
 		})
 		if err := s.Purge(1, func() bool { return false }); vfs.NoRoom(err) != (machine == "mirror") {
-			t.Errorf("the %s got %v: the README should say otherwise", machine, err)
+			t.Errorf("the %s got %v: docs/known-issues.md should say otherwise", machine, err)
 		}
 		must(t, s.Close())
 	}

@@ -73,7 +73,7 @@ func TestKnownOwnConnectionThatPassesForACopy(t *testing.T) {
 		second, hangUp := context.WithCancel(t.Context())
 		_, err := mirror.connect(second, dial, label{Link: newLabel().Link})
 		if hangUp(); err != nil || !errors.Is(<-served, errSecondMirror) {
-			t.Fatal("this known bug no longer shows: take it out of the README", err)
+			t.Fatal("this known bug no longer shows: take it out of docs/known-issues.md", err)
 		}
 	})
 }

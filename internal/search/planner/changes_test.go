@@ -23,7 +23,7 @@ func TestAnUnnumberedCursorReadsANewcomerFromItsStartUnlessThatWasContested(t *t
 	}
 }
 
-// This is expected to fail, as the README says. From such a place an archive names the records that it hid earlier.
+// This is expected to fail, as docs/known-issues.md says. From such a place an archive names the records that it hid earlier.
 func TestKnownCursorThatIsToldOfEarlierHidingsAfterANodeThatLagged(t *testing.T) {
 	a := rostertest.New(3, 1)
 	a.Admit("x:1")

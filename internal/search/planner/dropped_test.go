@@ -150,7 +150,7 @@ func TestANamesakeThatAMergeLeftOutIsNoDrop(t *testing.T) {
 	}
 }
 
-// This is expected to fail, as the README says. A 410 that follows names only the member that has the ID now.
+// This is expected to fail, as docs/known-issues.md says. A 410 that follows names only the member that has the ID now.
 func TestKnownCursorThatMissesADroppedMemberWhoseIDIsTaken(t *testing.T) {
 	d := newDrop()
 	past, now := having(d.before, 3, 4), having(d.before, 3)

@@ -90,7 +90,7 @@ func TestALiarAmongFewNeighboursOfAWrongClockCannotMakeAnOldBeatYoung(t *testing
 	}
 }
 
-// This is expected to fail, as the README says. The owner hears only the liar, and so dates its beats ahead.
+// This is expected to fail, as docs/known-issues.md says. The owner hears only the liar, and so dates its beats ahead.
 func TestKnownFastOwnerBehindALiar(t *testing.T) {
 	n := newNetwork(t, 4, 1)
 	owner, liar, victim := n.nodes[0], n.nodes[1], n.nodes[2]
@@ -105,7 +105,7 @@ func TestKnownFastOwnerBehindALiar(t *testing.T) {
 	n.nodes[3].start()
 	n.run(10 * time.Second)
 	if e := victim.entry(owner.id); !e.Fresh(victim.clock()) {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected: a member that stopped two leases ago is fresh")
 }

@@ -91,7 +91,7 @@ func TestKnownWrongClockThatSpeaksForAllWithNoAddress(t *testing.T) {
 		n.run(5 * time.Second)
 		sound := n.nodes[4-wrong]
 		if today, now := sound.Today(sound.clock()), record.Time(epoch+n.now.Microseconds()); today.Latest < now+60e6 {
-			t.Fatalf("member %d has %+v at %v, so this known bug no longer shows: take it out of the README", sound.id, today, now)
+			t.Fatalf("member %d has %+v at %v, so this known bug no longer shows: take it out of docs/known-issues.md", sound.id, today, now)
 		}
 	}
 	t.Log("fails as expected")

@@ -44,7 +44,7 @@ func TestKnownFoldThatFailsBeginsAgain(t *testing.T) {
 		o.now = o.now.Add(time.Second)
 	}
 	if m := o.run(2 * time.Minute).Manifest; !ruledOut(t, wordQuery("kelp"), m, o) || readings != 2 {
-		t.Fatalf("wanted a fold after two whole readings, as the README says, and there were %d", readings)
+		t.Fatalf("wanted a fold after two whole readings, as docs/known-issues.md says, and there were %d", readings)
 	}
 	t.Log("fails as expected")
 }

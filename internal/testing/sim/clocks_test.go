@@ -43,7 +43,7 @@ func TestALoneNodeWhoseClockGoesBackPastAnEmbargoDoesNotAnswer(t *testing.T) {
 	}
 }
 
-// This is expected to fail, as the README says.
+// This is expected to fail, as docs/known-issues.md says.
 func TestKnownLoneStartWithASlowClock(t *testing.T) {
 	w := startedWorld(1, false)
 	n := w.Nodes[0]
@@ -54,7 +54,7 @@ func TestKnownLoneStartWithASlowClock(t *testing.T) {
 	n.Start()
 	w.Advance(time.Minute)
 	if s := findNests(n, false); len(s.Hits) == 1 || s.lacks(n.Archive) {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected: an embargo that has ended holds again")
 }
@@ -81,7 +81,7 @@ func TestAPlannerWhoseClocksStoodStillRulesNobodyOutByOldBeats(t *testing.T) {
 	}
 }
 
-// This is expected to fail, as the README says. The mirror has written meanwhile, and the node still counts on its lease.
+// This is expected to fail, as docs/known-issues.md says. The mirror has written meanwhile, and the node still counts on its lease.
 func TestKnownLeaseOfAMachineWhoseClocksStoodStill(t *testing.T) {
 	w := NewMirrored(1, 7, func(i int) bool { return i == 0 })
 	for _, n := range w.Machines() {
@@ -99,7 +99,7 @@ func TestKnownLeaseOfAMachineWhoseClocksStoodStill(t *testing.T) {
 	w.Heal()
 	node.Resume()
 	if s := findNests(node, false); len(s.Hits) == 1 || s.lacks(node.Archive) {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected:", w.Err())
 }

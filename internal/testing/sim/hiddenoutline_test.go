@@ -97,11 +97,11 @@ func TestAMirrorThatOnlyStandsInAmongThreeGivesTheLeadBack(t *testing.T) {
 	}
 }
 
-// This is expected to fail, as the README says.
+// This is expected to fail, as docs/known-issues.md says.
 func TestKnownStopAmongThreeWhileAnothersMirrorLeads(t *testing.T) {
 	s := relapseAmongThree(t, func(mirror *Node) { mirror.Write(putWith("memo", "colour", "red")) })
 	if len(s.Coverage.Missing) == 0 {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected:", s)
 }

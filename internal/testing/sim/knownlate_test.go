@@ -28,7 +28,7 @@ func TestKnownHaltThatMakesAnIdlePlannerLate(t *testing.T) {
 	}
 	steady := took(0, 0)
 	if halted := took(steady-time.Millisecond, 3*allowed); steady > deadline || halted <= deadline+allowed {
-		t.Fatalf("it took %v, and %v with a halt, so the README should say otherwise", steady, halted)
+		t.Fatalf("it took %v, and %v with a halt, so docs/known-issues.md should say otherwise", steady, halted)
 	}
 	t.Log("fails as expected")
 }

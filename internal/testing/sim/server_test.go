@@ -108,13 +108,13 @@ func standStill(t *testing.T, start func(*testing.T, int) (*World, *Node), write
 	}
 }
 
-// This is expected to fail, as the README says.
+// This is expected to fail, as docs/known-issues.md says.
 func TestKnownLastMemberElsewhereIsMissingOnceItStops(t *testing.T) {
 	w, far := serverAndOne(t, 5)
 	far.Stop()
 	w.Advance(5 * time.Second)
 	if s := findNests(w.Nodes[0], false); !s.lacks(far.Archive) {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected: a member that cannot match is missing")
 }
@@ -124,7 +124,7 @@ func TestKnownFastClockAtTheOnlyAddressGetsSearchesRefused(t *testing.T) {
 	hub.Skew = time.Hour
 	s := w.Nodes[0].Search(Ask("nest", nil, 0), nil)
 	if w.Advance(time.Second); len(s.Coverage.Missing) == 0 && !s.Coverage.RosterInDoubt {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected:", s)
 }

@@ -47,7 +47,7 @@ func TestKnownWayBackThatNeedsASecondAcceptLoss(t *testing.T) {
 		s.Advance(time.Minute)
 		status := n.process.Witness.Status()
 		if status.Answers == led || strings.Contains(status.Problem, "run that command again") != led || s.Err() != nil {
-			t.Fatalf("with a mirror that has led %v, the README should say otherwise: %+v, %v", led, status, s.Err())
+			t.Fatalf("with a mirror that has led %v, docs/known-issues.md should say otherwise: %+v, %v", led, status, s.Err())
 		}
 		if led {
 			startAfterAcceptLoss(t, n, 1)
@@ -69,7 +69,7 @@ func TestKnownSecondAcceptLossThatSplitsThePair(t *testing.T) {
 			return run != "" && err == nil
 		})
 		if status := n.process.Witness.Status(); status.Answers {
-			t.Fatalf("the node answers once its mirror is filled, so the README should say otherwise: %+v", status)
+			t.Fatalf("the node answers once its mirror is filled, so docs/known-issues.md should say otherwise: %+v", status)
 		}
 		if n.Kill(); again {
 			startAfterAcceptLoss(t, n, 1)
@@ -79,7 +79,7 @@ func TestKnownSecondAcceptLossThatSplitsThePair(t *testing.T) {
 		s.Advance(2 * time.Minute)
 		if again {
 			if n.process != nil || !errors.Is(n.starting.program.Problem(), mirror.ErrDiverged) {
-				t.Fatal("a second request does not split the pair, so the README should say otherwise")
+				t.Fatal("a second request does not split the pair, so docs/known-issues.md should say otherwise")
 			}
 			n.Kill()
 			s.do(s.parse("wipe m0"))

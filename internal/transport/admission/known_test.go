@@ -19,7 +19,7 @@ func TestKnownTwoMembersThatFloodRaiseThePriceForAll(t *testing.T) {
 		return price
 	}
 	if one, two := dearest(1), dearest(2); one > 0 || two == 0 {
-		t.Fatalf("the common price was %.1f beside one, and %.1f beside two, so the README should say otherwise", one, two)
+		t.Fatalf("the common price was %.1f beside one, and %.1f beside two, so docs/known-issues.md should say otherwise", one, two)
 	}
 	t.Log("fails as expected")
 }
