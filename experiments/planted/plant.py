@@ -7,6 +7,7 @@ import argparse
 import collections
 import contextlib
 import importlib
+import itertools
 import json
 import os
 import re
@@ -25,6 +26,7 @@ HERE = Path(__file__).resolve().parent
 INTERNAL = HERE.parents[1] / "internal"
 # Some tests need fixed ports, so each gets a network of its own where that is allowed.
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+MISSED, NOT_RUN = "MISSED", "NOT RUN"
 
 
 def all_faults() -> Iterator[Fault]:
@@ -84,31 +86,44 @@ class Runner:
             shutil.copytree(self.work / "cache", work / "cache", copy_function=os.link)
             yield work
 
-    def catcher(self, fault: Fault) -> str:
-        """Returns the first test that fails with the fault, or ""."""
+    def unsound(self, tests: Tests) -> bool:
+        """Runs tests with no fault, and says so if they do not pass. They would then catch anything."""
+        try:
+            failure = self.first_failure(tests, self.work)
+        except NotRun as output:
+            failure = str(output)
+        if failure:
+            print(f"with no fault planted, {tests.package} fails: {failure}", file=sys.stderr)
+        return bool(failure)
+
+    def catcher(self, fault: Fault, unsound: set[Tests]) -> str:
+        """Returns the first sound test that fails with the fault, or else MISSED or NOT_RUN."""
         with self.planted(fault) as work:
-            failures = (self.first_failure(tests, work, f"-overlay={work}/overlay.json") for tests in fault.tests)
+            failures = (self.first_failure(tests, work, f"-overlay={work}/overlay.json") for tests in fault.tests if tests not in unsound)
             try:
-                return next(filter(None, failures), "")
+                return next(filter(None, failures), MISSED if unsound.isdisjoint(fault.tests) else NOT_RUN)
             except NotRun as output:
                 print(f"{fault.name}: {output}", file=sys.stderr)
-                return ""
+                return NOT_RUN
 
 
-def plant(faults: list[Fault]) -> int:
-    """Prints a table, and returns how many faults were missed."""
+def plant(faults: list[Fault]) -> str:
+    """Prints a table, and returns what is wrong, or ""."""
     with tempfile.TemporaryDirectory() as work, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         runner = Runner(Path(work))
         used = sorted({tests for fault in faults for tests in fault.tests})
-        runner.first_failure(used[0]._replace(pattern="^$"), runner.work)  # so that the workers do not all build the same
-        if unsound := list(filter(None, pool.map(lambda tests: runner.first_failure(tests, runner.work), used))):
-            sys.exit(f"these fail with no fault planted: {unsound}")
+        # One build first, so that the workers do not all compile the same.
+        packages = sorted({"./" + tests.package for tests in used})
+        subprocess.run(["go", "list", "-export", "-test", *packages], cwd=INTERNAL, env=os.environ | {"GOCACHE": f"{work}/cache"}, stdout=subprocess.DEVNULL, check=True)
+        unsound = set(itertools.compress(used, pool.map(runner.unsound, used)))
         print("| fault | caught by |\n| --- | --- |")
-        missed = 0
-        for fault, catcher in zip(faults, pool.map(runner.catcher, faults)):
-            missed += not catcher
-            print(f"| {fault.name} | {catcher or 'MISSED'} |", flush=True)
-        return missed
+        verdicts: collections.Counter[str] = collections.Counter()
+        for fault, catcher in zip(faults, pool.map(lambda fault: runner.catcher(fault, unsound), faults)):
+            verdicts[catcher] += 1
+            print(f"| {fault.name} | {catcher} |", flush=True)
+        if not (verdicts[MISSED] or verdicts[NOT_RUN] or unsound):
+            return ""
+        return f"of {len(faults)} faults, {verdicts[MISSED]} were missed and {verdicts[NOT_RUN]} not run; {len(unsound)} sets of tests fail with no fault"
 
 
 def main() -> None:
@@ -123,8 +138,8 @@ def main() -> None:
         sys.exit("\n".join([*rotten, "Plant the same fault in the new code, or delete it if its rule is gone: see experiments/planted"]))
     if args.check:
         print(f"all {len(faults)} planted faults still apply")
-    elif missed := plant(faults):
-        sys.exit(f"{missed} of {len(faults)} planted faults were missed")
+    elif wrong := plant(faults):
+        sys.exit(wrong)
 
 
 if __name__ == "__main__":
