@@ -11,7 +11,7 @@ FAULTS = [
     Fault("A lift needs no assent", WITNESS + "ward_closing.go", ">= rules.AssentQuorum(len(l.jury))", ">= 0"),
     Fault("A juror that assents goes on carrying", WITNESS + "ward_jury.go", "delete(j.carried, owner)", ""),
     Fault("A juror that assents is not barred", WITNESS + "ward_jury.go", "j.barred[owner] = now.Mono + rules.BarTime", ""),
-    Fault("An owner warns no witness", WITNESS + "contact.go", "mayBeClosed(w, now)", "false"),
+    Fault("An owner warns no witness", WITNESS + "owner_tell.go", "w.panel.mayBeClosed(now)", "false"),
     Fault("A juror learns nothing from the others", "replication/vouching/jury.go", "_, ok = ps.carried(m)", ""),
     Fault("A node that has given notice goes at once", "node/core/member.go", " || needed", " || needed && false"),
     Fault("A node that has given notice closes nobody", WITNESS + "ward_notice.go", "return n.given() && max(", "return false && max("),

@@ -23,6 +23,6 @@ FAULTS = [
     Fault("A copy trusts its mark alone", "replication/witness/check_echo.go", "if c != nil && w.mayStillRun(rival) {", "if false {"),
     Fault("A copy trusts its witnesses alone", "replication/witness/owner.go", "w.rival = !w.cfg.Place.outlives(Place(w.place))", "w.rival = false"),
     Fault("A clean stop is not noted", "replication/witness/key_takeover.go", "w.place == 0 ||", "true ||"),
-    Fault("A commit does not wait for the old witnesses to hold the manifest", "replication/witness/pledge_change.go", " && w.holdsManifest(c, w.chosen)", ""),
+    Fault("A commit does not wait for the old witnesses to hold the manifest", "replication/witness/pledge_change.go", " && w.panel.holdsManifest(c, w.pledges.chosen)", ""),
     Fault("A witness vouches for a pledge that was handed over", "replication/witness/ward_addenda.go", "d.joint && committed(d.Stamps[header], m)", "false"),
 ]

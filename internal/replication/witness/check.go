@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/view"
 )
@@ -28,9 +27,7 @@ func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.incarnation = incarnation
 	nonce := newNonce(w.cfg.Rand.Uint64(), incarnation, w.ownStartTick(now))
 	w.signClaim(now, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: nonce, Before: w.cfg.machineField()})
-	for _, c := range w.contacts {
-		*c = contact{id: c.id, shown: c.shown, silentSince: c.silentSince}
-	}
+	w.panel.forgetEchoes()
 	w.recheck(now)
 }
 
@@ -38,10 +35,11 @@ func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 func (w *Witness) recheck(now clock.Instant) {
 	w.resumer.from = nil
 	if w.phase <= checked {
-		w.phase, w.header, w.checkingSince, w.stragglersBy, w.vouched = checking, stamp{}, now.Mono, 0, false
+		w.phase, w.checkingSince, w.stragglersBy, w.vouched = checking, now.Mono, 0, false
+		w.pledges.withdrawHeader()
 	}
-	if w.state.Own.p != nil {
-		w.meet(now)
+	if w.pledges.own() != nil {
+		w.panel.meet(now)
 	}
 }
 
@@ -71,15 +69,8 @@ func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
 // answered reports whether enough witnesses have lately echoed the claim: a read quorum that are sure, or else all that
 // are still members.
 func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
-	heard, members := w.tally(witnesses, func(c *contact) bool { return c.lately(now) })
-	return heard == members || w.checkQuorum(witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
-}
-
-// sure reports whether a witness's last echo gives no sign that it has forgotten something. The signs are its doubt
-// flag, and holding no header though the node has made a pledge: it has then lost its disk or has been away all along.
-func (w *Witness) sure(c *contact) bool {
-	blank := !c.last.stamps[header].exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
-	return !c.last.doubt && !blank
+	heard, members := w.panel.tally(witnesses, func(c *contact) bool { return c.lately(now) })
+	return heard == members || w.checkQuorum(witnesses, func(c *contact) bool { return c.lately(now) && w.panel.sure(c) })
 }
 
 func (w *Witness) stepRecovery(now clock.Instant) {
@@ -88,8 +79,8 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 		w.cfg.View.Write((*view.State).ForgetEmpty)
 		w.recheck(now)
 	}
-	if later := max(w.missing.incarnation, w.newest.Minor, w.lastRival); !w.vetted && later > w.passed && w.phase != fenced && w.origin() > 0 {
-		if err := w.LeftBehind(w.self()); err != nil {
+	if later := max(w.missing.incarnation, w.pledges.newest.Minor, w.lastRival); !w.vetted && later > w.passed && w.phase != fenced && w.member.origin() > 0 {
+		if err := w.LeftBehind(w.member.self()); err != nil {
 			w.fence(w.incarnation)
 			w.cfg.Stop(err)
 		}
@@ -111,33 +102,35 @@ func (w *Witness) check(now clock.Instant) {
 		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
 	}
 	short, oldest := w.unconfirmed()
-	shown := w.jointly(func(ids []wire.NodeID) bool {
+	shown := w.pledges.jointly(func(ids []wire.NodeID) bool {
 		return w.checkQuorum(ids, func(c *contact) bool { return c.shown != 0 })
 	})
 	if (short == 0 && shown && !w.rivalled() || w.vouched) && !w.claimed.Swap(true) {
-		w.meet(now)
+		w.panel.meet(now)
 	}
 	w.sole = w.sole || w.vouched || short == 0 && w.Claimed() && !w.rivalled() && w.holdsKey()
-	switch own := w.state.Own.p; {
+	switch own := w.pledges.own(); {
 	case w.vouched:
 		// Witnesses that hold no claim may list the node as never started. So at its first start a read quorum
 		// must store the claim, even if the operator has vouched.
-		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.quorum(rules.ReadQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
+		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.panel.quorum(rules.ReadQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
 		if started && !w.awaitStragglers(now) {
 			w.pass(now)
 		}
 	case w.rivalled():
 	case short > 0:
 		w.seekConfirmers(now, short, oldest)
-	case len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
-		w.dueBy(w.checkingSince + loneWait)
-	case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
+	case len(w.member.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
+		w.alarm.dueBy(w.checkingSince + loneWait)
+	case !w.pledges.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
 		if now.Mono >= w.checkingSince+askOthersAfter {
-			w.poll(now, w.showed, w.roster.Number, pollDials, pollDials)
+			w.poll(now, w.showed, w.member.roster.Number, pollDials, pollDials)
 		}
 	case w.unproven() != "":
 	case !w.awaitStragglers(now):
-		w.forGood = w.forGood || !w.vetted && w.orphaned()
+		if !w.vetted && w.orphaned() {
+			w.pledges.setForGood()
+		}
 		w.pass(now)
 	}
 }
@@ -146,11 +139,11 @@ func (w *Witness) check(now clock.Instant) {
 func (w *Witness) pass(now clock.Instant) {
 	w.endResume()
 	w.noteBlindPass(now)
-	if w.ranSince == 0 && !w.vouched && !w.takingOver && len(w.roster.Members) > 1 {
-		w.ranSince = w.roster.Number
+	if w.ranSince == 0 && !w.vouched && !w.takingOver && len(w.member.roster.Members) > 1 {
+		w.ranSince = w.member.roster.Number
 	}
 	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
-	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.roster.Members) > 1, w.vouched
+	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.member.roster.Members) > 1, w.vouched
 	w.passed, w.place, w.rival, w.forgotNewest, w.leftCharter = w.incarnation, uint64(w.cfg.Place), false, false, false
 }
 
@@ -161,9 +154,9 @@ func (w *Witness) awaitStragglers(now clock.Instant) bool {
 		w.stragglersBy = now.Mono + stragglerWait
 	}
 	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down }
-	if now.Mono >= w.stragglersBy || !slices.ContainsFunc(w.contacts, expected) {
+	if now.Mono >= w.stragglersBy || !slices.ContainsFunc(w.panel.contacts, expected) {
 		return false
 	}
-	w.dueBy(w.stragglersBy)
+	w.alarm.dueBy(w.stragglersBy)
 	return true
 }

@@ -4,7 +4,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/replication/rules"
 )
 
 // outclaims reports whether another process has claimed this one's incarnation, or a higher one.
@@ -18,7 +17,7 @@ func (w *Witness) isNews(slot int, s stamp) bool {
 	case progress:
 		return !w.explains(s.position()) && !w.registerHas(s.position())
 	}
-	return s.outranks(w.newest) || s.forGood() && !w.forGood
+	return s.outranks(w.pledges.newest) || s.forGood() && !w.pledges.forGood
 }
 
 // vet reports whether this node signed every stamp in an echo that is news. A stamp that names no alliance may be from
@@ -26,8 +25,8 @@ func (w *Witness) isNews(slot int, s stamp) bool {
 func (w *Witness) vet(m *message) bool {
 	for slot, s := range m.stamps {
 		switch {
-		case !w.isNews(slot, s) || s.verify(w.signer.context, slot, w.publicKey()):
-		case !s.verify(unboundContext, slot, w.publicKey()):
+		case !w.isNews(slot, s) || s.verify(w.signer.context, slot, w.cfg.publicKey()):
+		case !s.verify(unboundContext, slot, w.cfg.publicKey()):
 			return false
 		case !w.trustsUnbound:
 			m.stamps[slot] = stamp{}
@@ -51,16 +50,16 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if w.endsResume(rival) {
 		w.resumer.from = nil
 	}
-	c := w.contact(from)
+	c := w.panel.contact(from)
 	if m.asker == w.wards.nonce {
-		if c != nil && c.shown != rival.name() {
-			if c.shown = rival.name(); w.Claimed() {
-				c.wait = 0 // it may now be sent the claim
-			}
+		if c != nil {
+			c.noteShown(rival, w.Claimed())
 		}
 		w.noteRoster(now, from, m)
 	}
-	w.forGood = w.forGood || h.forGood()
+	if h.forGood() {
+		w.pledges.setForGood()
+	}
 	w.Home.meet(now, rival)
 	if c != nil && w.mayHideLease(rival) {
 		w.takingOver, w.takeoverEnds = true, 0
@@ -80,55 +79,40 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if w.expect(at); w.phase == lost {
 		return
 	}
-	if h.outranks(w.newest) {
+	if h.outranks(w.pledges.newest) {
 		w.adopt(now, h)
 	}
 	// A former witness may not know that it was replaced. Like any other, it is told only a header that is saved.
-	if c == nil && m.asker == 0 && w.header.exists() && !w.unsaved() && w.mark.reserved == w.reservation {
-		w.cfg.Net.Send(from.FirstMachine(), wire.ForWitness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
+	if c == nil && m.asker == 0 && w.pledges.header.exists() && !w.unsaved() && w.mark.reserved == w.reservation {
+		w.cfg.Net.Send(from.FirstMachine(), wire.ForWitness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.pledges.header}}).encode())
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
-	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) && !c.last.corrects(m) {
-		if !c.claimed || m.nonce != c.last.nonce {
-			c.wait, c.askedAt = 0, now.Mono-rules.ReplyTime
-		} else if m.asker == 0 { // a witness that cannot store the tell yet calls again and again
-			c.wait = min(c.wait, retryMost)
-		}
-		c.claimed, c.poked, c.last, c.heardAt = true, m.asker == 0, *m, now.Mono
-		if m.asker == w.wards.nonce {
-			c.askedAt = min(m.sent, now.Mono)
-			if !m.unsure && c.askedAt >= c.leasedAt.Mono {
-				c.leasedAt = now.Add(c.askedAt - now.Mono)
-			}
-		}
+	if c != nil && rival.same(w.claim) && (w.member.roster.Includes(m.roster) || c.claimed) && !c.last.corrects(m) {
+		c.noteEcho(now, m, m.asker == w.wards.nonce)
 	}
 }
 
-// adopt takes a header that outranks every one that this process knows. If the disk lacks its pledge, that becomes the
-// pending one, under the same number and witnesses, since an earlier process may have committed it. A header does not
-// hold a pledge's content, so this pledge is not trusted, and another then replaces it.
+// adopt takes a header that outranks every one that this process knows. If the disk lacks its pledge, the check starts again.
 func (w *Witness) adopt(now clock.Instant, h stamp) {
-	s := &w.state
 	// A header is told only once its reset is settled. So if the members confirm a roster without that, new stewards have dropped it.
-	if h.Major >= pledge.First(w.self().WitnessReset+1) {
-		if short, _ := w.unconfirmed(); short > 0 || len(w.roster.Members) == 1 {
+	if h.Major >= pledge.First(w.member.self().WitnessReset+1) {
+		if short, _ := w.unconfirmed(); short > 0 || len(w.member.roster.Members) == 1 {
 			return // the reset may be yet to come
 		}
 	}
-	w.newest, w.forgotNewest = h, w.forgot(h)
+	w.pledges.hearOf(h)
+	w.forgotNewest = w.forgot(h)
 	w.wentBack = w.wentBack || w.forgotNewest
-	if h.Major >= pledge.First(w.self().WitnessReset) && !w.missedStewards() {
-		w.settle(w.origin()) // no header is told before that
+	if h.Major >= pledge.First(w.member.self().WitnessReset) && !w.missedStewards() {
+		w.pledges.settle(w.member.origin()) // no header is told before that
 	}
-	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag|1 == digest(s.Pending.p) {
+	if !w.pledges.adopt(h) {
 		return
 	}
-	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
-	s.Pending.p, w.proposedAt = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}, clock.Instant{}
-	if s.TrustedFrom, w.dirty = h.Major+1, true; h.paired() { // whose content follows from its witnesses
-		s.TrustedFrom, s.Pending.p, w.pairing = h.Major, pairedPledge(h.Major, h.Witnesses, w.cfg.Mirror), unpaired
+	if h.paired() {
+		w.pairing = unpaired
 	} else {
-		w.drop(unknownMirror)
+		w.mirrors.drop(unknownMirror)
 	}
 	w.recheck(now)
 }

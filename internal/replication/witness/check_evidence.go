@@ -18,7 +18,7 @@ func (w *Witness) unproven() string {
 	if w.vouched {
 		return ""
 	}
-	return w.doubts(w.waives(w.newest.Minor))
+	return w.doubts(w.waives(w.pledges.newest.Minor))
 }
 
 // doubts is unproven without vouch. Waived says that accept-loss covers the last process that the witnesses know of.
@@ -35,11 +35,11 @@ func (w *Witness) doubts(waived bool) string {
 		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"
 	case w.roamed():
 		return "it last ran under an earlier release and the pledge anything, whose writes its witnesses may not have heard of"
-	case w.forgotNewest && !w.pledgesManifest(w.newest):
+	case w.forgotNewest && !w.pledges.pledgesManifest(w.pledges.newest):
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
-	case !w.vetted && !w.jointly(w.keptWriteHolder):
+	case !w.vetted && !w.pledges.jointly(w.member.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
-	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.predatesStewards() || w.mayBeReadmitted()):
+	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.pledges.predatesStewards() || w.mayBeReadmitted()):
 		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"
 	case w.mayBeWrongNamesake():
 		return "another node was admitted under this name across a fork, and may have the archive's records. If it does, a steward removes this one, and admits that node's card again"
@@ -60,7 +60,7 @@ func (w *Witness) neverRan() bool { return w.passed == 0 && !w.marksData }
 
 // roamed reports whether the folder's last process had witnesses, and took writes without them. Its snapshot looks just the same.
 func (w *Witness) roamed() bool {
-	return !w.vetted && w.forGood && !w.neverRan() && !w.witnessed && !w.neverRoams && len(w.witnessing()) > 0
+	return !w.vetted && w.pledges.forGood && !w.neverRan() && !w.witnessed && !w.neverRoams && len(w.pledges.witnessing()) > 0
 }
 
 // writesKnownElsewhere reports whether others knew of each write before it was acknowledged, under the folder's pledge: its
@@ -69,58 +69,42 @@ func (w *Witness) writesKnownElsewhere() bool {
 	if w.paired() {
 		return true
 	}
-	own, newest := w.state.Own.p, w.newestPledge().Kind // the process may have committed a pending pledge since
-	bySetting := w.witnessed && (w.neverRoams || !w.forGood) && (newest == pledge.Manifest || newest == pledge.Anything)
+	own, newest := w.pledges.own(), w.pledges.newestPledge().Kind // the process may have committed a pending pledge since
+	bySetting := w.witnessed && (w.neverRoams || !w.pledges.forGood) && (newest == pledge.Manifest || newest == pledge.Anything)
 	witnessed := own.Kind == pledge.Manifest && newest == pledge.Manifest || bySetting
 	return len(own.Witnesses) > 0 && (witnessed || own.Mirror != 0 && own.Mirror == pledge.NameOf(w.cfg.Mirror))
-}
-
-// predatesStewards reports whether the stewards have changed since the node got its first witnesses, and its data has yet to note that.
-func (w *Witness) predatesStewards() bool {
-	return w.roster.StewardsSet > w.origin() && !w.settled(w.roster.StewardsSet)
 }
 
 // mayBeReadmitted reports whether new stewards may have dropped an earlier admission of this node. Echoes then name its key.
 // Witnesses of earlier releases only show doubt, and only if they stored that admission, so one that holds no header is enough.
 func (w *Witness) mayBeReadmitted() bool {
 	blank := func(c *contact) bool { return c.claimed && !c.last.stamps[header].exists() }
-	if w.cfg.Chain.Dropped(w.publicKey()) && slices.ContainsFunc(w.contacts, blank) {
+	if w.cfg.Chain.Dropped(w.cfg.publicKey()) && slices.ContainsFunc(w.panel.contacts, blank) {
 		return true
 	}
-	if w.roster.StewardsSet == 0 || w.self().Admitted < w.roster.StewardsSet {
+	if w.member.roster.StewardsSet == 0 || w.member.self().Admitted < w.member.roster.StewardsSet {
 		return false
 	}
 	forgetful := func(c *contact) bool { return blank(c) && c.last.doubt }
-	return slices.ContainsFunc(w.contacts, forgetful) || !w.jointly(func(ids []wire.NodeID) bool {
-		return w.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
+	return slices.ContainsFunc(w.panel.contacts, forgetful) || !w.pledges.jointly(func(ids []wire.NodeID) bool {
+		return w.panel.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
 	})
 }
 
 // mayBeWrongNamesake reports whether a merge has kept this node of two under one name, and its admission had not settled by then.
 func (w *Witness) mayBeWrongNamesake() bool {
-	return !w.vetted && w.self().Namesake && !w.settled(w.self().Admitted)
+	return !w.vetted && w.member.self().Namesake && !w.pledges.settled(w.member.self().Admitted)
 }
 
 // rosterWentBack reports whether the data has had other members, and no change of stewards since explains that the roster has none.
 // In a larger one the members show a later roster.
 func (w *Witness) rosterWentBack() bool {
-	if len(w.roster.Members) > 1 || w.stewardsUnsettled() {
+	if len(w.member.roster.Members) > 1 || w.pledges.stewardsUnsettled() {
 		return false
 	}
-	return w.wards.strays || !w.jointly(func(witnesses []wire.NodeID) bool {
-		return !slices.ContainsFunc(witnesses, func(id wire.NodeID) bool { return int(id) >= w.roster.Slots() })
+	return w.wards.strays || !w.pledges.jointly(func(witnesses []wire.NodeID) bool {
+		return !slices.ContainsFunc(witnesses, func(id wire.NodeID) bool { return int(id) >= w.member.roster.Slots() })
 	})
-}
-
-// keptWriteHolder reports whether every write quorum of these witnesses has one that has not been removed.
-func (w *Witness) keptWriteHolder(witnesses []wire.NodeID) bool {
-	removed := 0
-	for _, id := range witnesses {
-		if _, member := w.roster.ByID(id); !member && int(id) < w.roster.Slots() {
-			removed++
-		}
-	}
-	return removed < rules.LeastHolders(len(witnesses))
 }
 
 // forgot reports whether a header was signed after everything that the folder remembers, in its data or in its mark.
@@ -129,19 +113,8 @@ func (w *Witness) forgot(h stamp) bool {
 	if l := w.state.Lineage; len(l) > 0 {
 		incarnation = max(incarnation, l[len(l)-1].Incarnation)
 	}
-	if p := w.newestPledge(); p.Number >= w.state.TrustedFrom {
+	if p := w.pledges.newestPledge(); p.Number >= w.state.TrustedFrom {
 		number = max(number, p.Number)
 	}
 	return h.Minor > incarnation || h.Major > number
-}
-
-// pledgesManifest reports whether a header is that of the pledge manifest, with a mirror that this node knows of or with none.
-// Such a pledge has no cells, so its digest can be worked out from the header.
-func (w *Witness) pledgesManifest(h stamp) bool {
-	for _, mirror := range []pledge.MirrorName{0, pledge.NameOf(w.cfg.Mirror), pledge.NameOf(w.self().Mirror().Key)} {
-		if h.Tag == digest(&pledge.Pledge{Number: h.Major, Kind: pledge.Manifest, Witnesses: h.Witnesses, Mirror: mirror}) {
-			return true
-		}
-	}
-	return h.paired()
 }

@@ -34,7 +34,7 @@ func TestAFolderThatWroteUnwitnessedWaitsOnceForItsOperator(t *testing.T) {
 	for _, setting := range []pledge.Kind{pledge.Anything, pledge.Manifest} {
 		n := newNetUnder(t, 3, pledge.Anything).nodes[0]
 		n.insist("first", 0, 0)
-		must(t, vfs.WriteFile(n.home, originalFile, []byte("\n\n"+n.self().Addr()+"\nfalse\n0\n0"))) // as release 0.4.0 has it
+		must(t, vfs.WriteFile(n.home, originalFile, []byte("\n\n"+n.member.self().Addr()+"\nfalse\n0\n0"))) // as release 0.4.0 has it
 		n.setting = setting
 		if n.wantsVouch("an earlier release"); n.cfg.Store.Seq() != 1 || n.state.Own.p.Kind != pledge.Anything {
 			t.Errorf("set to %v, it has write %d and pledges %v", setting, n.cfg.Store.Seq(), n.state.Own.p.Kind)

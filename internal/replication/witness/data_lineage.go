@@ -119,11 +119,11 @@ func IsOfEra(run entry.Run, seq uint64, spans func(seq uint64) bool) bool {
 
 // extent returns the node's own, or nil if its disk is known to lack something.
 func (w *Witness) extent() *extent {
-	if w.phase > checked || w.accepting || !w.trusted() || len(w.state.Lineage) == 0 {
+	if w.phase > checked || w.accepting || !w.pledges.trusted() || len(w.state.Lineage) == 0 {
 		return nil
 	}
-	e := &extent{pledge: w.newestPledge().Number}
-	if len(w.witnessing()) > 0 {
+	e := &extent{pledge: w.pledges.newestPledge().Number}
+	if len(w.pledges.witnessing()) > 0 {
 		last := w.state.Lineage.position(w.cfg.Store.Seq())
 		e.incarnation, e.seq = last.incarnation, last.seq
 	}

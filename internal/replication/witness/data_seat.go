@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 
@@ -11,22 +10,20 @@ import (
 // A data folder can turn up under another key, in another alliance, or after a merged fork has given
 // members other IDs. This file keeps what was saved in one setting from being believed in another.
 
-func (w *Witness) publicKey() ed25519.PublicKey { return w.cfg.Key.Public().(ed25519.PublicKey) }
-
 // takeSeat sets state.Seat, the digest of the alliance and the node's key. If the state was saved under another, it
 // forgets the pledges and wards. The lineage stays.
 func (w *Witness) takeSeat() {
-	s, alliance := &w.state, w.roster.Alliance()
-	seat := sha256.Sum256(slices.Concat(alliance[:], w.publicKey()))
+	s, alliance := &w.state, w.member.roster.Alliance()
+	seat := sha256.Sum256(slices.Concat(alliance[:], w.cfg.publicKey()))
 	w.leftCharter = w.notes.LeftCharter || w.notes.WitnessedIn != roster.Digest{} && w.notes.WitnessedIn != alliance
 	if s.Seat != seat && (s.Seat != roster.Digest{} || w.inherited()) {
-		w.leftCharter = w.leftCharter || w.publicKey().Equal(s.Writer) && len(w.witnessing()) > 0
-		*s = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
+		w.leftCharter = w.leftCharter || w.cfg.publicKey().Equal(s.Writer) && len(w.pledges.witnessing()) > 0
+		s.state = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
 	}
 	if s.Seat = seat; s.Settled > 0 && roster.NumberOf(s.Settled) == 0 {
-		s.Settled = w.roster.At(min(s.Settled, w.roster.Number)).Version()
+		s.Settled = w.member.roster.At(min(s.Settled, w.member.roster.Number)).Version()
 	}
-	if !w.roster.Includes(s.Settled) { // new stewards have dropped it, or a merge has put it elsewhere
+	if !w.member.roster.Includes(s.Settled) { // new stewards have dropped it, or a merge has put it elsewhere
 		s.Settled = 0
 	}
 }
@@ -35,10 +32,10 @@ func (w *Witness) takeSeat() {
 func (w *Witness) noteCharter(n *notes) {
 	switch n.LeftCharter = w.leftCharter; {
 	case w.leftCharter:
-		n.MovedTo = w.roster.Alliance()
+		n.MovedTo = w.member.roster.Alliance()
 	case w.phase != checked:
-	case len(w.witnessing()) > 0:
-		n.WitnessedIn = w.roster.Alliance()
+	case len(w.pledges.witnessing()) > 0:
+		n.WitnessedIn = w.member.roster.Alliance()
 	default:
 		n.WitnessedIn = roster.Digest{}
 	}
@@ -46,18 +43,14 @@ func (w *Witness) noteCharter(n *notes) {
 
 // rechartered reports whether this node came from another charter, as a founder or beside others that did.
 func (w *Witness) rechartered() bool {
-	return (w.leftCharter || w.notes.MovedTo == w.roster.Alliance()) && (w.self().Admitted == 1 || w.fellowRechartered())
-}
-
-func (w *Witness) fellowRechartered() bool {
-	return slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.last.rechartered })
+	return (w.leftCharter || w.notes.MovedTo == w.member.roster.Alliance()) && (w.member.self().Admitted == 1 || w.panel.fellowRechartered())
 }
 
 // mayHaveLeftCharter reports whether data with no past is that of a member which may bring records, has yet to run in this alliance,
 // and whose fellows came from another charter. It may have been there too, and no present witness knows of those writes.
 func (w *Witness) mayHaveLeftCharter() bool {
-	ranHere := w.vetted || len(w.state.Lineage) > 0 || w.notes.WitnessedIn == w.roster.Alliance() || w.newest.exists()
-	return !ranHere && (w.self().Admitted == 1 || w.self().Used) && w.fellowRechartered()
+	ranHere := w.vetted || len(w.state.Lineage) > 0 || w.notes.WitnessedIn == w.member.roster.Alliance() || w.pledges.newest.exists()
+	return !ranHere && (w.member.self().Admitted == 1 || w.member.self().Used) && w.panel.fellowRechartered()
 }
 
 // inherited reports whether the store holds writes that were made under another key. Neither this key's
@@ -67,7 +60,7 @@ func (w *Witness) inherited() bool {
 		return false
 	}
 	if w.state.Writer != nil {
-		return !w.state.Writer.Equal(w.publicKey())
+		return !w.state.Writer.Equal(w.cfg.publicKey())
 	}
-	return w.mark.keyed != 0 && w.self().EarlierKeys > 0
+	return w.mark.keyed != 0 && w.member.self().EarlierKeys > 0
 }

@@ -234,8 +234,8 @@ func TestAMemberThatMayBringRecordsIsNeverListedAsEmpty(t *testing.T) {
 	} {
 		net := newNet(t, 3)
 		n := net.nodes[0]
-		n.state.Reseated, n.roster.Members[2].Admitted, n.roster.Members[2].Contested = c.reseated, c.member.Admitted, c.member.Contested
-		n.roster.Members[2].Used = c.member.Used
+		n.state.Reseated, n.member.roster.Members[2].Admitted, n.member.roster.Members[2].Contested = c.reseated, c.member.Admitted, c.member.Contested
+		n.member.roster.Members[2].Used = c.member.Used
 		*n.wards.ward(2) = ward{Owner: 2, confirmed: true, current: true}
 		n.wards.nextLook = 0
 		if n.wards.lookAtWards(net.now); n.wards.ward(2).listed != c.listed {

@@ -13,24 +13,23 @@ const spareFile = StateFile + ".spare"
 // saveSpare may fail, since the mark shows up a spare that is not the latest.
 func (s *state) saveSpare(data vfs.FS) { _ = vfs.SaveCBOR(data, spareFile, stateFormat, s) }
 
-// openState is loadState for a start, which goes on to replace the file. It takes the spare in place of a damaged one, and
+// open is loadState for a start, which goes on to replace the file. It takes the spare in place of a damaged one, and
 // gives up none that the disk may yet read.
-func (w *Witness) openState() (err error) {
-	data := w.cfg.Data
-	if w.state, err = readState(data); err == nil {
+func (s *liveState) open(data, home vfs.FS) (err error) {
+	if s.state, err = readState(data); err == nil {
 		return nil
 	} else if errors.Is(err, vfs.ErrCorrupt) {
 		var spare state
-		marked, _ := readMark(w.cfg.Home) // openMark meets any error too
+		marked, _ := readMark(home) // openMark meets any error too
 		if vfs.LoadCBOR(data, spareFile, stateFormat, &spare) == nil && marked.generation > 0 && spare.Generation >= marked.generation {
-			w.state, w.dirty = spare, true
+			s.state, s.dirty = spare, true
 			return nil
 		}
 		if err := vfs.CheckReadable(data, StateFile); err != nil {
 			return fmt.Errorf("%w. Check the disk, and start the node again. If that stays, restore a backup or run `tidewater accept-loss`", err)
 		}
 	}
-	w.state, err = loadState(data)
+	s.state, err = loadState(data)
 	return err
 }
 

@@ -52,6 +52,12 @@ type state struct {
 	Reseated bool
 }
 
+// liveState is the state as a running node has it. Each part of the node that keeps something there says which fields it writes.
+type liveState struct {
+	state
+	dirty bool // the owner's part differs from the file
+}
+
 // storedPledge is a pledge, or none.
 type storedPledge struct{ p *pledge.Pledge }
 

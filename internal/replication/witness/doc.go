@@ -13,15 +13,20 @@
 //	check_     At each start, a read quorum say whether the disk lacks a write or a pledge.
 //	resume     A restart within one boot can show that it has forgotten nothing, and so needs fewer.
 //	roster_    Enough members show that the node's roster is current.
+//	panel      Type panel has what its own witnesses have echoed, and counts their quorums.
 //	pledge_    A write quorum store each pledge before the node relies on it.
 //	write_     A node that is not paired admits its own writes, and numbers them.
 //	pair_      One that is leaves its log, reads and manifests to the register.
+//	owner_     What Witness decides from several of its parts.
 //	ward_      Type Wards. A witness syncs what it is told, and lists a silent ward in its own manifest, for package vouching to read.
 //	           After a start it abstains, until the ward or a read quorum of its other witnesses have brought it up to date.
 //	           It closes a ward that stays away, whose jury then carries the listing on. It gives notice before a clean stop.
 //	home_      The files beside the key.
 //	data_      Those in the data folder.
 //	released_  A mirror that answers without being paired, and the forms of earlier releases.
+//
+// Type Witness takes the steps of a Tick in order, and decides what needs several parts. Each part is a type that owns its state;
+// newWitness shows which others it knows.
 //
 // The package starts no goroutine and reads no clock: the caller passes in the time and the messages, and calls Tick.
 package witness

@@ -20,7 +20,7 @@ func TestKnownWordThatMakesANewNodeNeedVouch(t *testing.T) {
 		}
 		n := net.nodes[0]
 		if lies {
-			net.nodes[1].Carry(0, wire.Witness, (&message{kind: echo, dropped: []ed25519.PublicKey{n.publicKey()}}).encode())
+			net.nodes[1].Carry(0, wire.Witness, (&message{kind: echo, dropped: []ed25519.PublicKey{n.cfg.publicKey()}}).encode())
 		}
 		if net.run(5 * time.Second); strings.Contains(n.Status().Problem, "tidewater vouch") != lies {
 			t.Fatalf("with a lie %v, docs/known-issues.md should say otherwise: %+v", lies, n.Status())

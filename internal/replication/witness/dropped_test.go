@@ -12,7 +12,7 @@ import (
 func TestWordOfADroppedAdmissionEndsAListingAndOutlastsARestart(t *testing.T) {
 	net := newNet(t, 3)
 	n := net.nodes[0]
-	member := &n.roster.Members[2]
+	member := &n.member.roster.Members[2]
 	member.Admitted = 2
 	*n.wards.ward(2) = ward{Owner: 2, confirmed: true, current: true, listed: true}
 	n.hear(net.now, &received{from: 1, message: message{kind: echo, dropped: []ed25519.PublicKey{member.Key}}})

@@ -63,12 +63,12 @@ func TestAStepIsNotSettledBecauseADroppedOneOfItsNumberWas(t *testing.T) {
 		n.open()
 	}
 	reopenWith("dropped:1")
-	n.settle(3)
+	n.pledges.settle(3)
 	must(t, n.saveState())
-	if n.open(); !n.admitted() {
+	if n.open(); !n.pledges.admitted() {
 		t.Fatal("a restart forgets that the reset is settled")
 	}
-	if reopenWith("kept:1"); n.admitted() {
+	if reopenWith("kept:1"); n.pledges.admitted() {
 		t.Error("a reset that no member stores passes for settled")
 	}
 }

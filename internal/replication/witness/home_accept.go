@@ -194,7 +194,7 @@ func clearAcceptance(home vfs.FS) error { return removeFiles(home, acceptFile, a
 // endAcceptance follows the save of the era in which a request has taken effect. Beside a mirror, the mark takes that era as the
 // witnesses do. A later request then knows that the mirror's earlier entries have been given up, and is not outrun by them.
 func (w *Witness) endAcceptance() error {
-	if w.cfg.Mirror != nil && w.logged.Closed && len(w.witnessing()) > 0 {
+	if w.cfg.Mirror != nil && w.logged.Closed && len(w.pledges.witnessing()) > 0 {
 		if err := w.mark.noteWrite(w.reportable(w.cfg.Store.Seq())); err != nil {
 			return err
 		}

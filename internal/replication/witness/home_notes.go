@@ -111,7 +111,7 @@ func removeFiles(home vfs.FS, names ...string) error {
 func (w *Witness) saveNotes() error {
 	return w.notes.update(w.cfg.Home, func(n *notes) {
 		if n.Takeover = w.takeover(); w.owesNote() {
-			n.Roster = w.roster.Version()
+			n.Roster = w.member.roster.Version()
 		}
 		w.noteCharter(n)
 		w.noteRemovals(n)

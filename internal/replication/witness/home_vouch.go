@@ -36,7 +36,7 @@ func vouch(home vfs.FS, more string) error {
 // pollVouch is lookForVouch, and has Tick called again when the next look is due.
 func (w *Witness) pollVouch(now clock.Instant) bool {
 	vouched := w.lookForVouch(now)
-	w.dueBy(w.soughtVouch.Mono + pollEvery)
+	w.alarm.dueBy(w.soughtVouch.Mono + pollEvery)
 	return vouched
 }
 

@@ -97,7 +97,7 @@ func (w *Witness) Receive(now clock.Instant, from wire.ReturnAddress, body []byt
 func (w *Witness) ReceiveRegister(now clock.Instant, from wire.ReturnAddress, m *register.Message) {
 	if m.Kind == register.Ask && m.From == 0 && m.Fellows == nil && w.mu.TryLock() {
 		defer w.mu.Unlock()
-		if !w.unsaved() && !w.wards.unlogged && w.roster == w.cfg.Chain.Current() {
+		if !w.unsaved() && !w.wards.unlogged && w.member.roster == w.cfg.Chain.Current() {
 			w.hear(now, &received{sender: from, register: m})
 			w.wards.sendReports()
 			return

@@ -128,7 +128,7 @@ func (w *Witness) Heard(owner wire.NodeID) (claimed, incarnation, seq uint64) {
 	if i := w.wards.findWard(owner); i >= 0 {
 		held := w.state.Wards[i].Stamps
 		last := held[progress].position()
-		if m, member := w.roster.ByID(owner); member {
+		if m, member := w.member.roster.ByID(owner); member {
 			for _, r := range w.wards.registers {
 				if tail := (position{incarnation: r.Position().Epoch, seq: r.Position().Seq}); r.Archive() == register.KeyOf(m.Key) && tail.after(last) {
 					last = tail

@@ -13,25 +13,16 @@ func (w *Witness) signClaim(now clock.Instant, s stamp) {
 	w.claim = w.signer.sign(claim, w.Home.state(now, s))
 }
 
-// witnessesName stands for the committed set of witnesses, since the last reset.
-func (w *Witness) witnessesName() (name uint64) {
-	name = w.self().WitnessReset
-	for _, id := range w.state.Own.p.Witnesses {
-		name = name*0x9e3779b97f4a7c15 + uint64(id) + 1
-	}
-	return name
-}
-
 // stepHomeLease follows stepLease.
 func (w *Witness) stepHomeLease(now clock.Instant) {
 	h := &w.Home
 	if h.owed > 0 || h.unheard > 0 || h.unproven {
-		h.pay(now, w.witnessesName(), w.phase == checked && w.shutsOut())
+		h.pay(now, w.pledges.witnessesName(), w.phase == checked && w.panel.shutsOut())
 	}
 	if h.left(now) > h.carried {
 		w.signClaim(now, w.claim)
 	}
-	if w.phase != checked || len(w.witnessing()) == 0 {
+	if w.phase != checked || len(w.pledges.witnessing()) == 0 {
 		h.from = clock.Instant{}
 		return
 	}
@@ -39,7 +30,7 @@ func (w *Witness) stepHomeLease(now clock.Instant) {
 		h.last = claimantOf(w.claim)
 	}
 	// A witness of an earlier release would let a successor of that release take over, which owes nothing.
-	if from := w.leasedFrom.Load(); h.length == 0 || h.unproven || w.paired() || slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
+	if from := w.leasedFrom.Load(); h.length == 0 || h.unproven || w.paired() || slices.ContainsFunc(w.panel.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
 		h.from = clock.Instant{}
 	} else if from != nil && leased(now, from) {
 		h.from = *from
@@ -58,8 +49,8 @@ func (w *Witness) openHomeLease() {
 
 // noteBlindPass comes before a check ends.
 func (w *Witness) noteBlindPass(now clock.Instant) {
-	if (w.vouched || w.accepting) && len(w.roster.Members) > 1 {
-		w.Home.passBlind(now, w.doubts(false) == "" && !w.inherited(), w.witnessesName())
+	if (w.vouched || w.accepting) && len(w.member.roster.Members) > 1 {
+		w.Home.passBlind(now, w.doubts(false) == "" && !w.inherited(), w.pledges.witnessesName())
 	}
 }
 

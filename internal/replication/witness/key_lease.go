@@ -84,7 +84,7 @@ func leased(now clock.Instant, from *clock.Instant) bool {
 }
 
 func (w *Witness) openLessee() {
-	w.hadLease = w.notes.Takeover == leaseOwed || w.witnessed || w.state.Own.p.Kind == pledge.Manifest
+	w.hadLease = w.notes.Takeover == leaseOwed || w.witnessed || w.pledges.own().Kind == pledge.Manifest
 	w.takingOver = w.notes.Takeover != noTakeover || !w.cfg.Place.sawEnd(w.place)
 	w.remembered = w.mark.incarnation
 	w.openOverlap()
@@ -107,30 +107,23 @@ func (w *Witness) mayHideLease(s stamp) bool {
 	return w.phase == checking && w.isStranger(s) && (!w.cfg.Place.sawEnd(s.Minor) || s.Major > w.remembered)
 }
 
-// shutsOut reports whether so many witnesses hold this process's claim that no other gets a lease.
-func (w *Witness) shutsOut() bool {
-	return w.jointly(func(ids []wire.NodeID) bool {
-		return w.quorum(rules.ClaimQuorum, ids, func(c *contact) bool { return c.claimed })
-	})
-}
-
 // stepLease renews the node's lease, and ends the wait for a predecessor's.
 func (w *Witness) stepLease(now clock.Instant) {
 	if w.stepOverlap(now); w.phase != checked {
 		return
 	}
-	witnessed := len(w.witnessing()) > 0
+	witnessed := len(w.pledges.witnessing()) > 0
 	if w.takingOver && (w.takeoverEnds == 0 || !w.shutOut) {
-		w.shutOut = w.vouched || w.shutsOut()
-		w.takeoverEnds, w.hadLease = now.Mono+rules.TakeoverWait, witnessed || w.hadLease && len(w.contacts) > 0
+		w.shutOut = w.vouched || w.panel.shutsOut()
+		w.takeoverEnds, w.hadLease = now.Mono+rules.TakeoverWait, witnessed || w.hadLease && len(w.panel.contacts) > 0
 	}
 	if w.takingOver = w.takingOver && w.hadLease && now.Mono < w.takeoverEnds; w.takingOver {
-		w.dueBy(w.takeoverEnds)
+		w.alarm.dueBy(w.takeoverEnds)
 	} else {
 		w.takeoverEnds = 0
 	}
 
-	for _, c := range w.contacts {
+	for _, c := range w.panel.contacts {
 		if w.paired() && c.claimed {
 			c.leasedAt = *later(&c.leasedAt, new(w.cfg.Courier.HeldAt(c.id, w.claim.name())))
 		}
@@ -151,15 +144,15 @@ func (w *Witness) stepLease(now clock.Instant) {
 		w.leasedFrom.Store(&from)
 	}
 	if left > 0 {
-		w.dueBy(now.Mono + left)
+		w.alarm.dueBy(now.Mono + left)
 		return
 	}
 	if now.Mono >= w.nextRenewal {
 		if w.nextRenewal, w.renewing = now.Mono+retryMost, needed; left <= -retryMost/2 {
-			w.renewing = len(w.contacts)
+			w.renewing = len(w.panel.contacts)
 		}
 	}
-	w.dueBy(min(w.nextRenewal, w.soughtVouch.Mono+pollEvery))
+	w.alarm.dueBy(min(w.nextRenewal, w.soughtVouch.Mono+pollEvery))
 }
 
 // sendRenewals asks witnesses which claim they hold: at first only as many as the lease needs. The tell has no stamp, so none
@@ -169,7 +162,7 @@ func (w *Witness) sendRenewals(now clock.Instant) {
 		return
 	}
 	poll := (&message{kind: tell, asker: w.wards.nonce, sent: now.Mono}).encode()
-	asked := w.contacts
+	asked := w.panel.contacts
 	if w.renewing < len(asked) { // they take turns
 		asked = slices.DeleteFunc(slices.Clone(asked), func(c *contact) bool { return w.cfg.Net.Path(c.id.FirstMachine()).State == wire.Down })
 		slices.SortStableFunc(asked, func(a, b *contact) int { return cmp.Compare(a.leasedAt.Mono, b.leasedAt.Mono) })
@@ -187,13 +180,13 @@ func (w *Witness) sendRenewals(now clock.Instant) {
 // While a pledge is pending the lease must come from both sets, since a copy of this folder may have committed it, and then shuts
 // out only the new one. No copy knew of that pledge before it was proposed, so its proposer has the new set's lease from that moment.
 func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int) {
-	from, needed = w.leaseAmong(now, w.state.Own.p.Witnesses)
-	if w.state.Pending.p == nil {
+	from, needed = w.leaseAmong(now, w.pledges.own().Witnesses)
+	if w.pledges.pending() == nil {
 		return from, needed
 	}
-	next, more := w.leaseAmong(now, w.state.Pending.p.Witnesses)
-	if w.proposedAt != (clock.Instant{}) && now.Age(w.proposedAt) < now.Age(next) {
-		next = w.proposedAt
+	next, more := w.leaseAmong(now, w.pledges.pending().Witnesses)
+	if w.pledges.proposedAt != (clock.Instant{}) && now.Age(w.pledges.proposedAt) < now.Age(next) {
+		next = w.pledges.proposedAt
 	}
 	if more == 0 {
 		return from, needed
@@ -201,14 +194,14 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int)
 	if needed == 0 || now.Age(next) > now.Age(from) {
 		from = next
 	}
-	return from, len(w.contacts)
+	return from, len(w.panel.contacts)
 }
 
 // leaseAmong is leaseBegan for one set of witnesses.
 func (w *Witness) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from clock.Instant, needed int) {
 	var ages []time.Duration
 	for _, id := range witnesses {
-		if c := w.contact(id); c != nil && c.leasedAt == (clock.Instant{}) {
+		if c := w.panel.contact(id); c != nil && c.leasedAt == (clock.Instant{}) {
 			ages = append(ages, rules.KeyLease)
 		} else if c != nil {
 			ages = append(ages, now.Age(c.leasedAt))
@@ -218,7 +211,7 @@ func (w *Witness) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from c
 		return from, 0
 	}
 	slices.Sort(ages)
-	enough := min(max(rules.LeaseQuorum(len(witnesses))-w.departed(witnesses), 1), len(ages))
+	enough := min(max(rules.LeaseQuorum(len(witnesses))-w.panel.departed(witnesses), 1), len(ages))
 	return now.Add(-ages[enough-1]), enough
 }
 

@@ -15,9 +15,11 @@ func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
 	clone := &testNode{net: net, setting: original.setting, home: original.home.Clone(), data: original.data.Clone()}
 	clone.open()
 	clone.owner, clone.wards.nonce = original.owner, original.wards.nonce
-	clone.contacts = slices.Clone(clone.contacts)
-	for i, c := range clone.contacts {
-		clone.contacts[i] = new(*c)
+	// A part points at the other parts of its node, so only what it has learnt is copied.
+	clone.pledges.header, clone.pledges.newest = original.pledges.header, original.pledges.newest
+	clone.panel.contacts = slices.Clone(original.panel.contacts)
+	for i, c := range clone.panel.contacts {
+		clone.panel.contacts[i] = new(*c)
 	}
 	net.nodes[0] = clone
 	net.run(rules.KeyLease)

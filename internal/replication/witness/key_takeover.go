@@ -78,7 +78,7 @@ func SystemOf(id string) uint64 {
 // takes witnessed writes, so that the lease stops an original (key_lease.go).
 func (w *Witness) renamed() bool {
 	return w.cfg.System != 0 && w.system == strconv.FormatUint(w.cfg.System, 10) && !w.copied && Place(w.place)&placeBoot != w.cfg.Place&placeBoot &&
-		w.witnessed && (w.neverRoams || w.state.Own.p.Kind == pledge.Manifest)
+		w.witnessed && (w.neverRoams || w.pledges.own().Kind == pledge.Manifest)
 }
 
 // machineField returns the Before of a claim. Earlier releases leave that empty, and store and echo it unread.

@@ -15,7 +15,7 @@ import (
 // holdsKey reports whether a read quorum have stored this process's claim. Any two read quorums overlap, so of two
 // processes that could each take over, one has then been shown the other.
 func (w *Witness) holdsKey() bool {
-	return w.jointly(func(ids []wire.NodeID) bool {
+	return w.pledges.jointly(func(ids []wire.NodeID) bool {
 		return w.checkQuorum(ids, func(c *contact) bool { return c.claimed })
 	})
 }
@@ -73,7 +73,7 @@ func (w *Witness) hearPostponed(now clock.Instant) {
 			w.hear(now, &in)
 		}
 	} else if len(early) > 0 && w.overlapEnds != 0 {
-		w.dueBy(w.overlapEnds)
+		w.alarm.dueBy(w.overlapEnds)
 	}
 	if w.voice() == register.Unsure {
 		return
@@ -91,11 +91,11 @@ func (m *message) corrects(other *message) bool {
 
 // echoes returns what the node's echoes now say of itself to each ward.
 func (w *Witness) echoes(now clock.Instant) func(owner wire.NodeID) message {
-	current := w.Status().Answers && w.hasLease(now) && w.roster == w.cfg.Chain.Current()
+	current := w.Status().Answers && w.hasLease(now) && w.member.roster == w.cfg.Chain.Current()
 	return func(owner wire.NodeID) message {
-		m := message{roster: w.roster.Version(), current: current, beside: w.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.rechartered()}
+		m := message{roster: w.member.roster.Version(), current: current, beside: w.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.rechartered()}
 		m.leaving = w.wards.notice.given()
-		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(owner) != nil {
+		if len(w.pledges.own().Witnesses) == pledge.MinWitnesses && w.panel.contact(owner) != nil {
 			m.extent = w.extent()
 		}
 		return m

@@ -148,7 +148,7 @@ type message struct {
 	// confirmed says in an echo that the witness vouches for the header's number, in a receipt
 	// that it may list the manifest, and in a tell that the owner's writes need no addenda.
 	confirmed bool
-	// joint says in a tell or a testimony that the header's pledge is being handed over; see Witness.handsOver.
+	// joint says in a tell or a testimony that the header's pledge is being handed over; see pledgeChain.handsOver.
 	joint bool
 	// closed says in an echo or a testimony that the witness has closed the owner, and in a tell that any may have.
 	closed bool

@@ -31,10 +31,10 @@ func (w *Witness) openBinding() error {
 	switch w.bound = true; {
 	case err != nil:
 		return err
-	case roster.AllianceID(alliance) != w.roster.AllianceID():
+	case roster.AllianceID(alliance) != w.member.roster.AllianceID():
 		return fmt.Errorf("this node was made to join the alliance %s, whose members may be counting it as empty, and its roster is of another. "+
 			"Copy in the right %s, or make a new node with `tidewater node init`", alliance, roster.FileName)
-	case w.cfg.Store.Seq() > 0 && !w.publicKey().Equal(w.state.Writer) && vouching.MayBeEmpty(w.self()):
+	case w.cfg.Store.Seq() > 0 && !w.cfg.publicKey().Equal(w.state.Writer) && vouching.MayBeEmpty(w.member.self()):
 		return errors.New("this node was admitted as empty, and has been given data before its first start. " +
 			"Start it without that, and import the records. Or have a steward remove it, and admit a new node that has the data")
 	}
@@ -53,7 +53,7 @@ func (w *Witness) endBinding() error {
 
 // sawAllOf reports whether this process has run since before a member was admitted, so that no earlier one can have stored a write of it.
 func (w *Witness) sawAllOf(m *roster.Member) bool {
-	return w.ranSince != 0 && m.Admitted > w.ranSince && vouching.MayBeEmpty(m) && w.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0
+	return w.ranSince != 0 && m.Admitted > w.ranSince && vouching.MayBeEmpty(m) && w.member.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0
 }
 
 // knowsAllAdmissions reports whether other members, and not only the operator, have confirmed this process's roster.

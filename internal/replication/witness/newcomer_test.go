@@ -17,7 +17,7 @@ func TestABindingRefusesAnotherAllianceAndAnotherNodesData(t *testing.T) {
 	if err := n.openBinding(); err == nil || !strings.Contains(err.Error(), "was made to join") {
 		t.Errorf("in another alliance: %v", err)
 	}
-	must(t, Bind(n.home, n.roster.AllianceID()))
+	must(t, Bind(n.home, n.member.roster.AllianceID()))
 	must(t, n.openBinding())
 	n.cfg.Store, n.state.Writer = net.nodes[0].cfg.Store, net.nodes[0].state.Writer
 	if err := n.openBinding(); err == nil || !strings.Contains(err.Error(), "admitted as empty") {

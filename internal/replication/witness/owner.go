@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/replication/register"
 )
 
-// owner is the node's state as an owner, which lasts for one process. Witness.mu guards it.
+// owner is the state of the node's claim and of its check, which lasts for one process. Witness.mu guards it.
 type owner struct {
 	phase phase
 	reservation
@@ -34,9 +34,6 @@ type owner struct {
 	bound          bool   // the folder has a bindingFile
 	trustsUnbound  bool   // see vet
 	claim          stamp  // this process's
-	header         stamp  // of the newest pledge, once this process may tell it
-	newest         stamp  // the highest header signed by any process, as far as is known
-	contacts       []*contact
 
 	checkingSince time.Duration
 	mirrored      uint64 // the mirror's last write, if the disk lacks it; see expectMirrored
@@ -47,7 +44,8 @@ type owner struct {
 	soughtVouch    *clock.Instant // when it last looked for the operator's word
 	stragglersBy   time.Duration  // zero until a quorum has answered
 
-	due, nextWatch time.Duration
+	nextWatch time.Duration
+
 	lessee
 	pairer
 	poller
@@ -83,7 +81,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 		w.crashed = w.passed
 	}
 	w.rival = !w.cfg.Place.outlives(Place(w.place))
-	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
+	if w.unbound != 0 || w.cfg.Setting == pledge.Anything {
+		w.pledges.setForGood()
+	}
 	w.expect(w.mark.missing)
 	w.expect(w.mark.written)
 	if !w.waives(0) && w.inherited() {

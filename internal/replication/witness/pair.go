@@ -76,10 +76,10 @@ type terms struct {
 // paired reports whether the register governs the archive.
 func (w *Witness) paired() bool {
 	log := &w.logged
-	if newest := w.newestPledge(); newest != nil && newest.Paired && (!log.Closed || log.Number < newest.Number) {
+	if newest := w.pledges.newestPledge(); newest != nil && newest.Paired && (!log.Closed || log.Number < newest.Number) {
 		return w.pairing != proposed && w.pairing != draining
 	}
-	closedSince := w.newest.exists() && !w.newest.paired() && w.newest.Major > log.Number
+	closedSince := w.pledges.newest.exists() && !w.pledges.newest.paired() && w.pledges.newest.Major > log.Number
 	return log.Open && log.LogEpoch >= w.spent() && !closedSince
 }
 
@@ -123,31 +123,31 @@ func (w *Witness) followClosing(now clock.Instant) {
 
 // suitsPair reports whether the settings and the roster allow a register.
 func (w *Witness) suitsPair() bool {
-	return w.cfg.Setting == pledge.Manifest && w.mayName() && !w.accepting
+	return w.cfg.Setting == pledge.Manifest && w.pledges.mayName() && !w.accepting
 }
 
 // mirrorIsAway reports whether an open register would suit but for the roster, and its mirror has no straight link. Once it is
 // closed each write needs that mirror, which no relay serves any more. So it stays open, as for any mirror that is away.
 func (w *Witness) mirrorIsAway() bool {
-	return w.logged.Open && w.cfg.Setting == pledge.Manifest && !w.forGood && !w.accepting && w.cfg.Mirror != nil &&
-		w.newestPledge().Mirror == pledge.NameOf(w.cfg.Mirror) && !w.cfg.MirrorStraight()
+	return w.logged.Open && w.cfg.Setting == pledge.Manifest && !w.pledges.forGood && !w.accepting && w.cfg.Mirror != nil &&
+		w.pledges.newestPledge().Mirror == pledge.NameOf(w.cfg.Mirror) && !w.cfg.MirrorStraight()
 }
 
 // mayPair reports whether the next pledge may turn the register on.
 func (w *Witness) mayPair() bool {
-	witnesses := w.state.Own.p.Witnesses
+	witnesses := w.pledges.own().Witnesses
 	return w.suitsPair() && w.successors == nil && w.state.Dropped == 0 && !w.takingOver && w.Home.owed == 0 && w.Home.unheard == 0 && w.mirrorLevel() && w.cfg.MirrorPairs() &&
-		len(witnesses) > 0 && w.remaining(witnesses) == len(witnesses) && !slices.ContainsFunc(witnesses, w.keepsNoRegisters)
+		len(witnesses) > 0 && w.panel.remaining(witnesses) == len(witnesses) && !slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 
 // wantsClosing reports whether the register is to be closed.
 func (w *Witness) wantsClosing() bool {
-	return !w.suitsPair() && !w.mirrorIsAway() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
+	return !w.suitsPair() && !w.mirrorIsAway() || !w.pledges.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
 }
 
 func (w *Witness) mayDrain(stored func(*contact) bool) bool {
 	w.pairing = proposed
-	return w.quorum(rules.ReadQuorum, w.state.Own.p.Witnesses, stored)
+	return w.panel.quorum(rules.ReadQuorum, w.pledges.own().Witnesses, stored)
 }
 
 // drained closes the gate, and reports whether the last write outside the register has ended.
@@ -155,14 +155,14 @@ func (w *Witness) drained(now clock.Instant) bool {
 	if w.pairing = draining; w.gate.refuse(ErrPending) && !w.cfg.Writing() {
 		w.pairing, w.withheld = fresh, 0
 	}
-	w.dueBy(now.Mono + 10*time.Millisecond)
+	w.alarm.dueBy(now.Mono + 10*time.Millisecond)
 	return w.pairing == fresh
 }
 
 // stepPairedPledge is stepPledge under a register. A pending pledge becomes the register's setup once its header is
 // stored, and is committed when that change has ended.
 func (w *Witness) stepPairedPledge(now clock.Instant, stored func(*contact) bool) {
-	own, pending := w.state.Own.p, w.state.Pending.p
+	own, pending := w.pledges.own(), w.pledges.pending()
 	switch {
 	case pending != nil:
 		if w.agreedTo != pending && w.agreed(now, stored) {
@@ -188,15 +188,15 @@ func (w *Witness) stepPairedPledge(now clock.Instant, stored func(*contact) bool
 // instruct gives the register its mandate, if that has changed. Announced says that the pledges are saved, and that the rest of
 // the node already knows that the register governs.
 func (w *Witness) instruct(now clock.Instant, governs, announced bool) {
-	t := terms{roster: w.roster, spent: w.spent()}
+	t := terms{roster: w.member.roster, spent: w.spent()}
 	if governs {
 		if !w.logged.Answers && w.phase == checked {
 			w.pollVouch(now)
 		}
-		t.own, t.pending, t.agreedTo, t.incarnation, t.leastSeq = w.state.Own.p, w.state.Pending.p, w.agreedTo, w.incarnation, w.leastSeq
-		t.governs, t.mayLead = w.phase != fenced && w.origin() > 0, w.phase == checked && announced
+		t.own, t.pending, t.agreedTo, t.incarnation, t.leastSeq = w.pledges.own(), w.pledges.pending(), w.agreedTo, w.incarnation, w.leastSeq
+		t.governs, t.mayLead = w.phase != fenced && w.member.origin() > 0, w.phase == checked && announced
 		t.final, t.isFresh, t.sawEnd = w.wantsClosing(), w.pairing == fresh, !w.takingOver
-		if t.mayBegin = w.newestPledge().Paired && (t.pending == nil || t.pending == t.agreedTo || t.final); w.waives(0) {
+		if t.mayBegin = w.pledges.newestPledge().Paired && (t.pending == nil || t.pending == t.agreedTo || t.final); w.waives(0) {
 			t.givesUp, t.givenUp = w.upTo, w.entries
 		}
 		if w.phase == lost && w.missing.namesEntryOf(w.cfg.Store) {
@@ -206,13 +206,13 @@ func (w *Witness) instruct(now clock.Instant, governs, announced bool) {
 	if t != w.given {
 		w.given = t
 		if w.cfg.Register.SetMandate(w.mandate(&t)); governs {
-			w.dueBy(now.Mono)
+			w.alarm.dueBy(now.Mono)
 		}
 	}
 }
 
 func (w *Witness) mandate(t *terms) register.Mandate {
-	m := MandateOf(t.roster, w.self())
+	m := MandateOf(t.roster, w.member.self())
 	if m.Spent = t.spent; !t.governs {
 		return m
 	}

@@ -49,27 +49,27 @@ func (mv *mover) hearEcho(from wire.NodeID, m *message) {
 func (mv *mover) step(w *Witness, now clock.Instant) {
 	defer func() { w.wards.setGeneral(mv.endsAt != 0 && !mv.found) }()
 	noticed := func(c *contact) bool { return c.last.leaving && now.Mono < c.heardAt+2*answerWait }
-	own := w.state.Own.p.Witnesses
-	if w.phase != checked || len(own) < pledge.MaxWitnesses || !placement.HasJuries(w.roster) ||
-		!w.wards.notice.given() && !slices.ContainsFunc(w.contacts, noticed) {
+	own := w.pledges.own().Witnesses
+	if w.phase != checked || len(own) < pledge.MaxWitnesses || !placement.HasJuries(w.member.roster) ||
+		!w.wards.notice.given() && !slices.ContainsFunc(w.panel.contacts, noticed) {
 		*mv = mover{}
 		return
 	}
 	var kept []wire.NodeID
 	w.cfg.View.Read(func(v *view.State) {
 		kept = slices.DeleteFunc(slices.Clone(own), func(id wire.NodeID) bool {
-			c := w.contact(id)
+			c := w.panel.contact(id)
 			return c == nil || c.last.leaving || !v.Entry(id).Fresh(now) || w.cfg.Net.Path(id.FirstMachine()).State == wire.Down
 		})
 	})
-	if w.state.Pending.p == nil && len(kept) >= rules.ClosingQuorum {
+	if w.pledges.pending() == nil && len(kept) >= rules.ClosingQuorum {
 		*mv = mover{}
 		return
 	}
 	if mv.endsAt == 0 {
 		mv.endsAt, w.successors = now.Mono+moveWait, nil
 	}
-	if !mv.moving(now) || w.state.Pending.p != nil || w.successors != nil {
+	if !mv.moving(now) || w.pledges.pending() != nil || w.successors != nil {
 		mv.asked = nil
 		return
 	}
@@ -80,7 +80,7 @@ func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
 	if mv.asked == nil {
 		w.cfg.View.Read(func(v *view.State) {
 			if mv.running = runningVoters(now, v, w.cfg.Net); 100*mv.running >= leastRunning*v.Roster.Voters() {
-				mv.asked = w.placer.Candidates(now, v, w.roster, w.origin(), w.state.Own.p.Witnesses)
+				mv.asked = w.placer.Candidates(now, v, w.member.roster, w.member.origin(), w.pledges.own().Witnesses)
 			}
 		})
 		mv.asked, mv.askedAt, mv.stays = mv.asked[:min(len(mv.asked), mostAsked)], now.Mono, map[wire.NodeID]bool{}
@@ -89,7 +89,7 @@ func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
 		}
 	}
 	staying := slices.DeleteFunc(slices.Clone(mv.asked), func(id wire.NodeID) bool { return !mv.stays[id] })
-	need := max(len(mv.asked)*w.roster.Voters()/(3*max(mv.running, 1)), pledge.MaxWitnesses-len(kept))
+	need := max(len(mv.asked)*w.member.roster.Voters()/(3*max(mv.running, 1)), pledge.MaxWitnesses-len(kept))
 	unheard := 0
 	for _, id := range mv.asked {
 		if _, heard := mv.stays[id]; !heard && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
@@ -100,12 +100,12 @@ func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
 	case len(staying) >= need:
 		mv.found = true
 		w.cfg.View.Read(func(v *view.State) {
-			w.successors = new(w.placer.Among(now, v, w.roster, slices.Concat(kept, staying)))
+			w.successors = new(w.placer.Among(now, v, w.member.roster, slices.Concat(kept, staying)))
 		})
 	case len(staying)+unheard < need || now.Mono >= mv.askedAt+surveyWait:
 		mv.endsAt = now.Mono
 	default:
-		w.dueBy(mv.askedAt + surveyWait)
+		w.alarm.dueBy(mv.askedAt + surveyWait)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/replication/rules"
 )
 
 // A removed witness may run on, unaware, and vouch for a pledge to members that are cut off with it. So it counts as one
@@ -13,16 +12,8 @@ import (
 // vouching, and then sends each ward a last echo: its parting. Nobody can tell that from a witness which has stored the
 // owner's next header too, and was removed a moment later. So the owner counts it as having done so.
 
-// parter is what a process knows of removals.
-type parter struct {
-	// leaves has the wards for which this node's word still counted when it learnt of its removal.
-	leaves []wire.NodeID
-	// parted has, for each removed witness that has sent its parting, the name of the claim that it last held.
-	parted map[wire.NodeID]uint64
-}
-
 // prepareParting doubts every ward, since a takeover can bring this node back without the headers that its parting stood for.
-func (w *Witness) prepareParting() {
+func (w *Wards) prepareParting() {
 	w.leaves, w.dirty = nil, true
 	for _, d := range w.state.Wards {
 		if !d.Doubt && !d.closed() { // a closing is lifted only by the jury
@@ -39,8 +30,8 @@ func (w *Witness) Parting(to wire.NodeID) (body []byte, ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i := w.wards.findWard(to)
-	if w.origin() > 0 || i < 0 || !slices.Contains(w.leaves, to) {
-		return nil, w.origin() == 0
+	if w.member.origin() > 0 || i < 0 || !slices.Contains(w.wards.leaves, to) {
+		return nil, w.member.origin() == 0
 	}
 	if w.unsaved() { // its doubt is not yet saved
 		return nil, false
@@ -59,20 +50,5 @@ func (w *Witness) Parted(now clock.Instant, from wire.NodeID, body []byte) {
 
 func (w *Witness) hearParting(now clock.Instant, from wire.NodeID, m *message) {
 	w.followRoster(now)
-	if w.parted == nil {
-		w.parted = map[wire.NodeID]uint64{}
-	}
-	if _, member := w.roster.ByID(from); !member && m.stamps[claim].same(w.claim) && !m.stamps[header].outranks(w.newest) {
-		w.parted[from] = w.claim.name()
-	}
-}
-
-// departed counts the witnesses that have left while they held this process's claim.
-func (w *Witness) departed(witnesses []wire.NodeID) int {
-	return len(slices.DeleteFunc(slices.Clone(witnesses), func(id wire.NodeID) bool { return w.parted[id] != w.claim.name() }))
-}
-
-// consents reports whether a write quorum of the witnesses agree to a change of pledge. Those that have departed do, but never alone.
-func (w *Witness) consents(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
-	return w.quorum(func(n int) int { return max(rules.WriteQuorum(n)-w.departed(witnesses), 1) }, witnesses, agrees)
+	w.panel.noteParting(from, m)
 }

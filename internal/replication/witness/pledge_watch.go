@@ -33,17 +33,17 @@ func (w *Witness) watch(now clock.Instant) {
 	if !w.vouched {
 		w.wards.boundAmnesia()
 	}
-	own := w.state.Own.p
+	own := w.pledges.own()
 	if w.mover.moving(now) {
 		return
 	}
 	w.successors, w.wishedAt = nil, 0
-	w.cfg.View.Read(func(v *view.State) { w.placer.FindSite(v, w.roster, w.question) })
+	w.cfg.View.Read(func(v *view.State) { w.placer.FindSite(v, w.member.roster, w.question) })
 	w.callRoll(now)
 	w.cfg.View.Read(func(v *view.State) {
 		var kept []wire.NodeID
 		hurries := dwindling(now, v, w.cfg.Net, own.Witnesses)
-		for _, c := range w.contacts {
+		for _, c := range w.panel.contacts {
 			e := v.Entry(c.id)
 			if e.Fresh(now) {
 				c.silentSince = now.Mono
@@ -87,8 +87,8 @@ func dwindling(now clock.Instant, v *view.State, net wire.Net, witnesses []wire.
 // chooseSuccessors sets w.successors if the witnesses should change. Where no other member can take a silent one's place, the set
 // shrinks, so that the node can bear the loss of one more. It grows again as members return.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
-	own := w.state.Own.p
-	next, due := w.placer.Choose(now, v, w.roster, w.origin(), slices.DeleteFunc(slices.Clone(kept), w.roster.Excused))
+	own := w.pledges.own()
+	next, due := w.placer.Choose(now, v, w.member.roster, w.member.origin(), slices.DeleteFunc(slices.Clone(kept), w.member.roster.Excused))
 	if !due {
 		return
 	}
@@ -100,8 +100,8 @@ func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire
 		size, least = rules.ShrunkSize(size, len(next)), pledge.MinWitnesses
 	}
 	fill := func(size int, excused bool) {
-		for _, c := range w.contacts {
-			if len(next) < size && w.roster.Excused(c.id) == excused && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
+		for _, c := range w.panel.contacts {
+			if len(next) < size && w.member.roster.Excused(c.id) == excused && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
 				next = append(next, c.id)
 			}
 		}
@@ -113,9 +113,9 @@ func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire
 	}
 	awaited := func(m roster.Member) bool {
 		e := v.Entry(m.ID)
-		return m.ID != w.cfg.Self && !w.roster.Excused(m.ID) && !slices.Contains(next, m.ID) && (e.Manifest == nil || e.Fresh(now))
+		return m.ID != w.cfg.Self && !w.member.roster.Excused(m.ID) && !slices.Contains(next, m.ID) && (e.Manifest == nil || e.Fresh(now))
 	}
-	if len(next) < pledge.MaxWitnesses && slices.ContainsFunc(w.roster.Members, awaited) {
+	if len(next) < pledge.MaxWitnesses && slices.ContainsFunc(w.member.roster.Members, awaited) {
 		w.nextWatch = now.Mono + retryMost // a newcomer is about to start
 	}
 }

@@ -70,11 +70,11 @@ func (w *Witness) describe(state register.State) string {
 }
 
 func (w *Witness) describeJoining() string {
-	if !w.settled(w.self().Admitted) && w.announcedAt != 0 {
-		return fmt.Sprintf("waiting up to %.0f s for the last members to store roster %d, which admits this node", announceWait.Seconds(), w.self().Admitted)
+	if !w.pledges.settled(w.member.self().Admitted) && w.announcedAt != 0 {
+		return fmt.Sprintf("waiting up to %.0f s for the last members to store roster %d, which admits this node", announceWait.Seconds(), w.member.self().Admitted)
 	}
 	return fmt.Sprintf("waiting until enough members have stored roster %d, which admits this node or resets its witnesses. "+
-		"Check that a steward has handed it to a running member, and has removed the members that are gone for good", w.origin())
+		"Check that a steward has handed it to a running member, and has removed the members that are gone for good", w.member.origin())
 }
 
 func (w *Witness) describeLoss() string {
@@ -118,13 +118,13 @@ func (w *Witness) describeWait() string {
 	short, _ := w.unconfirmed()
 	reached := func(c *contact) bool { return c.claimed && !c.last.unsure || !w.Claimed() && c.shown != 0 }
 	switch checks := w.phase == checking; {
-	case checks && len(w.roster.Members) == 1 && w.unproven() == "":
+	case checks && len(w.member.roster.Members) == 1 && w.unproven() == "":
 		return "starting: waiting a moment for members that this node's folder may not know of"
 	case checks && (short == 0 || w.leftCharter) && w.unproven() != "":
 		return "recovering: nobody can confirm that this node's disk is current, since " + w.unproven() + vouch
-	case checks && w.canvassing():
-		for i := range w.roster.Members {
-			if m := &w.roster.Members[i]; m.ID != w.cfg.Self && w.showed(m.ID) != w.roster.Number {
+	case checks && w.panel.canvassing():
+		for i := range w.member.roster.Members {
+			if m := &w.member.roster.Members[i]; m.ID != w.cfg.Self && w.showed(m.ID) != w.member.roster.Number {
 				silent = append(silent, m.Archive)
 			}
 		}
@@ -132,12 +132,12 @@ func (w *Witness) describeWait() string {
 			return fmt.Sprintf("recovering: this node's own witnesses are too few, or not known for sure, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
-	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.checkQuorum(ids, reached) }):
+	case checks && short > 0 && w.pledges.jointly(func(ids []wire.NodeID) bool { return w.checkQuorum(ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
 			"Check that they are up, and the peer port both ways", w.confirmers()) + vouch
 	}
-	for _, c := range w.contacts {
-		if m, ok := w.roster.ByID(c.id); ok && !reached(c) {
+	for _, c := range w.panel.contacts {
+		if m, ok := w.member.roster.ByID(c.id); ok && !reached(c) {
 			silent = append(silent, m.Archive)
 		}
 	}

@@ -17,7 +17,7 @@ const MirrorTime = rules.ReplyTime
 // cannotPair reports whether the node has no witness, or a witness or a mirror that has yet to greet it. Only then does a
 // pledge name a mirror that is not paired.
 func (w *Witness) cannotPair() bool {
-	witnesses := w.state.Own.p.Witnesses
+	witnesses := w.pledges.own().Witnesses
 	return len(witnesses) == 0 || w.cfg.Setting.Retired() || !w.cfg.MirrorPairs() || slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 
@@ -41,17 +41,17 @@ func leasedMirror(p *pledge.Pledge) pledge.MirrorName {
 // mirrorLacksPending reports whether the named mirror is about to store the pending pledge. Once a manifest shows that pledge,
 // a mirror that lacks it gets no lease until the node sends it, so the node waits. It never waits for one that is away.
 func (w *Witness) mirrorLacksPending() bool {
-	if leasedMirror(w.state.Own.p) == 0 || w.paired() {
+	if leasedMirror(w.pledges.own()) == 0 || w.paired() {
 		return false
 	}
 	level, saves := w.cfg.MirrorLevel()
-	return level && saves < w.proposedIn
+	return level && saves < w.pledges.proposedIn
 }
 
 // headerWaitsForMirror reports whether the witnesses are not yet to be told of the pending pledge. Only under manifest do they
 // go on giving a lease to a mirror that lacks it. The commit waits for the mirror in any case.
 func (w *Witness) headerWaitsForMirror() bool {
-	return w.phase == checked && w.handsOver() && w.state.Own.p.Kind != pledge.Manifest && w.mirrorLacksPending()
+	return w.phase == checked && w.pledges.handsOver() && w.pledges.own().Kind != pledge.Manifest && w.mirrorLacksPending()
 }
 
 // Names reports whether the node's pledge names this mirror, and has witnesses to give it a lease.

@@ -42,7 +42,7 @@ func (o *outdating) wantsPledge() bool { return o.wanted.Load() > max(o.proposed
 // outdatesMirror reports whether a new pledge is due for that. A copy of the node that found a later pledge of another kind
 // than manifest would wait for its operator. So under such a pledge, as among two members, the reads wait for the mirror.
 func (w *Witness) outdatesMirror() bool {
-	return w.outdating.wantsPledge() && w.state.Own.p.Kind == pledge.Manifest
+	return w.outdating.wantsPledge() && w.pledges.own().Kind == pledge.Manifest
 }
 
 // propose is called before the pledge with this number is saved.
@@ -57,43 +57,32 @@ func (w *Witness) stepOutdating(now clock.Instant) {
 	if o.parting {
 		w.outwaitDropped(now)
 	}
-	if o.proposed <= o.done || w.state.Own.p.Number < o.pledge {
+	if o.proposed <= o.done || w.pledges.own().Number < o.pledge {
 		return
 	}
 	if o.leasesEnd == 0 {
 		o.leasesEnd = now.Mono + rules.LeaseTime
 	}
 	if now.Mono < o.leasesEnd {
-		w.dueBy(o.leasesEnd)
+		w.alarm.dueBy(o.leasesEnd)
 	} else {
 		o.done = o.proposed
 	}
 }
 
-// isFormerMirror reports whether a name is that of a known mirror which the settings no longer have.
-func (w *Witness) isFormerMirror(name pledge.MirrorName) bool {
-	return name != 0 && name != unknownMirror && name != pledge.NameOf(w.cfg.Mirror)
-}
-
-// formerMirrorMayAnswer reports whether one of those may have a lease.
-func (w *Witness) formerMirrorMayAnswer() bool {
-	inUse := w.mirrorsInUse()
-	return !w.paired() && len(w.state.Own.p.Witnesses) > 0 && slices.ContainsFunc(inUse[:], w.isFormerMirror)
-}
-
 func (w *Witness) outwaitDropped(now clock.Instant) {
-	o, inUse := &w.outdating, w.mirrorsInUse()
-	if slices.ContainsFunc(inUse[:2], w.isFormerMirror) {
+	o, inUse := &w.outdating, w.mirrors.inUse()
+	if slices.ContainsFunc(inUse[:2], w.mirrors.isFormerMirror) {
 		return
 	}
 	o.partedAt = cmp.Or(o.partedAt, now.Mono+rules.LeaseTime)
 	o.parting = now.Mono < o.partedAt
-	w.dueBy(o.partedAt)
+	w.alarm.dueBy(o.partedAt)
 }
 
 // showsAlone returns Status.ShowsAlone. With no witnesses a mirror gets no lease.
 func (w *Witness) showsAlone(s *Status) uint64 {
-	if !s.MirrorNamed || s.Paired || len(w.state.Own.p.Witnesses) == 0 {
+	if !s.MirrorNamed || s.Paired || len(w.pledges.own().Witnesses) == 0 {
 		return math.MaxUint64
 	}
 	return w.outdating.done

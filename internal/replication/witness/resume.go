@@ -82,14 +82,14 @@ func (w *Witness) openResumer(now clock.Instant) {
 	if runtime == nil {
 		return
 	}
-	t, followed := openTrail(runtime, &w.mark.markValues, w.roster.Version())
+	t, followed := openTrail(runtime, &w.mark.markValues, w.member.roster.Version())
 	r, n := resumer{runtime: runtime, trail: t, saved: new(resumeNote)}, new(resumeNote)
 	if followed && !w.copied && vfs.LoadCBOR(runtime, resumeFile, resumeFormat, n) == nil && w.follows(now, n) {
 		r.saved = n
 	} else if r.save(nil) != nil {
 		t = nil
 	}
-	if t == nil || t.putRoster(w.roster.Version()) != nil {
+	if t == nil || t.putRoster(w.member.roster.Version()) != nil {
 		_ = r.trail.close() // nothing rests on it
 		return
 	}
@@ -98,7 +98,7 @@ func (w *Witness) openResumer(now clock.Instant) {
 
 // follows reports whether a note is that of the folder's last process, which ran here a short while ago.
 func (w *Witness) follows(now clock.Instant, n *resumeNote) bool {
-	unchanged := n.Incarnation == w.mark.incarnation && n.Roster == w.roster.Version() && n.Dropped == len(w.cfg.Chain.DroppedKeys()) && n.Notes == w.notes
+	unchanged := n.Incarnation == w.mark.incarnation && n.Roster == w.member.roster.Version() && n.Dropped == len(w.cfg.Chain.DroppedKeys()) && n.Notes == w.notes
 	return unchanged && n.age(now) < ResumeWithin && w.cfg.Place.sawEnd(uint64(n.Place)) && len(n.Claims) <= mostTries
 }
 
@@ -122,12 +122,12 @@ func (w *Witness) endsResume(s stamp) bool {
 func (w *Witness) checkQuorum(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
 	if w.resumes() && rules.WriteQuorum(len(witnesses)) == 1 {
 		for _, via := range w.resumer.from.Via {
-			if c := w.contact(via); c != nil && slices.Contains(witnesses, via) && agrees(c) {
+			if c := w.panel.contact(via); c != nil && slices.Contains(witnesses, via) && agrees(c) {
 				return true
 			}
 		}
 	}
-	return w.quorum(rules.ReadQuorum, witnesses, agrees)
+	return w.panel.quorum(rules.ReadQuorum, witnesses, agrees)
 }
 
 // endResume comes just before the check passes.
@@ -151,7 +151,7 @@ func (w *Witness) keepResumeNote(now clock.Instant) error {
 		if n = *r.from; !slices.Contains(n.Claims, w.claim.name()) {
 			n.Claims = append(slices.Clip(n.Claims), w.claim.name())
 		}
-	case w.phase == checked && w.begun() && w.vettedByOthers && !w.vouched && !w.takingOver && w.origin() > 0:
+	case w.phase == checked && w.begun() && w.vettedByOthers && !w.vouched && !w.takingOver && w.member.origin() > 0:
 		if r.saved != nil {
 			n = *r.saved
 		}
@@ -159,7 +159,7 @@ func (w *Witness) keepResumeNote(now clock.Instant) error {
 			n.Renewed = now.Wall
 		}
 		r.draft.Claims = append(r.draft.Claims[:0], w.claim.name())
-		if n.Claims, n.Via = r.draft.Claims, w.lastLessor(n.Via); !w.wards.unlogged && !w.unsaved() {
+		if n.Claims, n.Via = r.draft.Claims, w.panel.lastLessor(n.Via); !w.wards.unlogged && !w.unsaved() {
 			w.wards.bequeath(&r.draft)
 			n.Wards, n.Registers = r.draft.Wards, r.draft.Registers
 		}
@@ -167,7 +167,7 @@ func (w *Witness) keepResumeNote(now clock.Instant) error {
 		r.from = nil
 		return r.save(nil)
 	}
-	n.Incarnation, n.Place, n.Roster, n.Dropped, n.Notes = w.incarnation, w.cfg.Place, w.roster.Version(), len(w.cfg.Chain.DroppedKeys()), w.notes
+	n.Incarnation, n.Place, n.Roster, n.Dropped, n.Notes = w.incarnation, w.cfg.Place, w.member.roster.Version(), len(w.cfg.Chain.DroppedKeys()), w.notes
 	return r.save(&n)
 }
 
@@ -179,50 +179,17 @@ func (w *Witness) closeResumer() error {
 	}
 	n := *r.saved
 	if n.Notes = w.notes; w.phase == checked {
-		n.Via = w.lastLessor(n.Via)
+		n.Via = w.panel.lastLessor(n.Via)
 	}
 	return errors.Join(r.save(&n), r.trail.close())
-}
-
-// lastLessor returns the Via of a note, given the last.
-func (w *Witness) lastLessor(last []wire.NodeID) []wire.NodeID {
-	if w.jointly(func(set []wire.NodeID) bool { return rules.WriteQuorum(len(set)) > 1 }) {
-		return nil
-	}
-	var best *contact
-	for _, c := range w.contacts {
-		if c.claimed && w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down && !w.brokeSince(c) && (best == nil || w.heldAt(c) > w.heldAt(best)) {
-			best = c
-		}
-	}
-	if best == nil {
-		return last
-	}
-	return []wire.NodeID{best.id}
-}
-
-// brokenLink is the last link that has gone down.
-type brokenLink struct {
-	to wire.MachineID
-	at time.Duration
 }
 
 // LinkDown keeps the note from naming a witness that has just stopped, since this process may be the next.
 func (w *Witness) LinkDown(now clock.Instant, to wire.MachineID) {
 	if w.cfg.Runtime != nil {
-		w.broken.Store(&brokenLink{to, now.Mono})
+		w.panel.noteBroken(now, to)
 		w.cfg.Wake()
 	}
-}
-
-func (w *Witness) brokeSince(c *contact) bool {
-	last := w.broken.Load()
-	return last != nil && last.to == c.id.FirstMachine() && last.at >= w.heldAt(c)
-}
-
-// heldAt returns when a witness last showed that it holds this process's claim. One that stores writes is not asked for a lease.
-func (w *Witness) heldAt(c *contact) time.Duration {
-	return max(c.leasedAt.Mono, w.cfg.Register.StoredAt(w.keyOf(c)))
 }
 
 // save replaces the note, or with nil removes it. If it cannot be replaced it is removed too.

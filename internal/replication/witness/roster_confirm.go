@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/replication/rules"
 )
 
 // A rolled-back machine has an old roster, which may name witnesses that were since removed or reset. So a starting
@@ -49,25 +48,25 @@ func (w *Witness) confirmers() int {
 	if w.resumes() {
 		return w.otherHalf()
 	}
-	return min(w.roster.Half(), w.roster.Voters()-1) // a node that is no voter has three to ask, or more
+	return min(w.member.roster.Half(), w.member.roster.Voters()-1) // a node that is no voter has three to ask, or more
 }
 
 // otherHalf is the same for a node that knows its own roster not to have gone back, and so counts itself if it votes.
 func (w *Witness) otherHalf() int {
-	if w.roster.Excused(w.cfg.Self) {
-		return w.roster.Half()
+	if w.member.roster.Excused(w.cfg.Self) {
+		return w.member.roster.Half()
 	}
-	return w.roster.Half() - 1
+	return w.member.roster.Half() - 1
 }
 
 // unconfirmed returns how many more members must show a roster from oldest up to the node's own, before its check can end.
 func (w *Witness) unconfirmed() (need int, oldest uint64) {
 	need, oldest = w.confirmers(), 1
-	sample, all := w.sample, w.canvassing()
+	sample, all := w.sample, w.panel.canvassing()
 	if all {
-		need, oldest, sample = len(w.roster.Members)-1, w.roster.Number, nil
+		need, oldest, sample = len(w.member.roster.Members)-1, w.member.roster.Number, nil
 	}
-	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) && (all || !w.roster.Excused(id)) }
+	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) && (all || !w.member.roster.Excused(id)) }
 	sampled := 0
 	for _, id := range sample {
 		if confirms(id) {
@@ -77,8 +76,8 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 	if sampled >= sampleNeeds {
 		return 0, oldest
 	}
-	for i := 0; i < len(w.roster.Members) && need > 0; i++ {
-		if confirms(w.roster.Members[i].ID) {
+	for i := 0; i < len(w.member.roster.Members) && need > 0; i++ {
+		if confirms(w.member.roster.Members[i].ID) {
 			need--
 		}
 	}
@@ -89,10 +88,10 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 // members, since other handshakes would delay theirs.
 func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 	known := w.showed
-	if !w.canvassing() {
+	if !w.panel.canvassing() {
 		known = w.sparingExcused(known)
 	}
-	if w.sample == nil || w.canvassing() {
+	if w.sample == nil || w.panel.canvassing() {
 		w.poll(now, known, oldest, max(need, pollDials), pollDials)
 		return
 	}
@@ -112,25 +111,9 @@ func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 // sparingExcused keeps a poll from the members whose answers would not count.
 func (w *Witness) sparingExcused(known func(wire.NodeID) uint64) func(wire.NodeID) uint64 {
 	return func(id wire.NodeID) uint64 {
-		if w.roster.Excused(id) {
-			return w.roster.Number
+		if w.member.roster.Excused(id) {
+			return w.member.roster.Number
 		}
 		return known(id)
 	}
-}
-
-// canvassing reports whether the check needs every other member to have the node's roster, and to say what it holds.
-// Once a write quorum of a pledge's witnesses are removed, or if it has none, a later pledge or write may be known to none of the rest.
-// So it may if the disk knows only the first witnesses, and a merged fork may have changed who those are.
-func (w *Witness) canvassing() bool {
-	return w.self().Contested && w.state.Own.p.Number == 0 ||
-		!w.jointly(func(witnesses []wire.NodeID) bool {
-			return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < rules.LeastHolders(len(witnesses))
-		})
-}
-
-// remaining counts the witnesses that are still members.
-func (w *Witness) remaining(witnesses []wire.NodeID) int {
-	_, members := w.tally(witnesses, func(*contact) bool { return true })
-	return members
 }

@@ -50,7 +50,7 @@ func (p *poller) shows(id wire.NodeID) echoedRoster {
 
 // showed returns the number of the latest roster that a member has echoed, or 0 if that is later than this node's or
 // across a fork.
-func (w *Witness) showed(id wire.NodeID) uint64 { return w.roster.Shared(w.shows(id).version) }
+func (w *Witness) showed(id wire.NodeID) uint64 { return w.member.roster.Shared(w.shows(id).version) }
 
 // attested is showed for a process that is known to be the member's only one. Another could go on confirming an
 // earlier roster.
@@ -67,13 +67,13 @@ func (w *Witness) noteRoster(now clock.Instant, id wire.NodeID, m *message) {
 	w.rosters = append(w.rosters, make([]echoedRoster, max(int(id)+1-len(w.rosters), 0))...)
 	e := &w.rosters[id]
 	old := *e
-	if m.roster > e.version || m.roster == e.version && !m.unsure || !w.roster.Includes(e.version) {
+	if m.roster > e.version || m.roster == e.version && !m.unsure || !w.member.roster.Includes(e.version) {
 		e.version, e.sure = m.roster, !m.unsure
 	}
 	if !m.unsure && !m.beside {
 		e.everywhere = m.roster
 	}
-	if e.asked = w.roster.Version(); *e != old {
+	if e.asked = w.member.roster.Version(); *e != old {
 		e.changedAt = now.Mono
 	}
 	e.heardAt = now.Mono
@@ -84,14 +84,14 @@ func (w *Witness) noteRoster(now clock.Instant, id wire.NodeID, m *message) {
 func (w *Witness) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest uint64, count, dials int) {
 	if now.Mono >= w.nextPoll {
 		w.nextPoll = now.Mono + pollEvery
-		members := w.roster.Members
+		members := w.member.roster.Members
 		for left := len(members); left > 0 && count > 0; left-- {
 			w.lastPoll = (w.lastPoll + 1) % len(members)
 			id := members[(int(w.cfg.Self)+len(members)-w.lastPoll)%len(members)].ID
 			if id == w.cfg.Self || known(id) >= oldest || w.rests(now, id) {
 				continue
 			}
-			if w.contact(id) == nil {
+			if w.panel.contact(id) == nil {
 				if w.cfg.Net.Path(id.FirstMachine()).State != wire.Up {
 					if dials--; dials < 0 {
 						continue
@@ -102,19 +102,19 @@ func (w *Witness) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest
 			w.question(id)
 		}
 	}
-	w.dueBy(w.nextPoll)
+	w.alarm.dueBy(w.nextPoll)
 }
 
 // rests reports whether a member is to be left alone for now. One that keeps giving the same answer is asked again after half
 // as long as it has done so, and after restMost at the latest.
 func (w *Witness) rests(now clock.Instant, id wire.NodeID) bool {
 	e := w.shows(id)
-	return e.asked == w.roster.Version() && now.Mono < e.heardAt+min((e.heardAt-e.changedAt)/2, restMost)
+	return e.asked == w.member.roster.Version() && now.Mono < e.heardAt+min((e.heardAt-e.changedAt)/2, restMost)
 }
 
 // question asks a member for an echo. If the member is one of this node's witnesses, the next tell does the asking.
 func (w *Witness) question(id wire.NodeID) {
-	if c := w.contact(id); c != nil {
+	if c := w.panel.contact(id); c != nil {
 		c.poked = true
 		return
 	}
@@ -129,16 +129,16 @@ func (w *Witness) question(id wire.NodeID) {
 func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
 	first := roster.NumberOf(w.state.Settled)
 	w.cfg.View.Read(func(v *view.State) {
-		for i := range w.roster.Members {
-			m := &w.roster.Members[i]
+		for i := range w.member.roster.Members {
+			m := &w.member.roster.Members[i]
 			if held := v.Entry(m.ID).Manifest; held != nil && held.Standing.Own != nil {
 				first = max(first, m.Admitted)
 			}
 		}
-		stored = w.roster.Supersedes(first, n, func(m *roster.Member) uint64 { return w.stores(v, m) })
+		stored = w.member.roster.Supersedes(first, n, func(m *roster.Member) uint64 { return w.stores(v, m) })
 	})
 	if !stored {
-		w.poll(now, w.attested, w.roster.Number, pollDials, pollDials)
+		w.poll(now, w.attested, w.member.roster.Number, pollDials, pollDials)
 	}
 	return stored
 }
@@ -146,9 +146,9 @@ func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
 // stores returns the highest roster that a member is known to store.
 func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 	if m.ID == w.cfg.Self {
-		return w.roster.Number
+		return w.member.roster.Number
 	}
-	return max(w.roster.Shared(v.Entry(m.ID).Stored), w.attested(m.ID), m.Admitted)
+	return max(w.member.roster.Shared(v.Entry(m.ID).Stored), w.attested(m.ID), m.Admitted)
 }
 
 // announced reports whether every member stores the roster that admits this node, or announceWait has passed since the
@@ -156,18 +156,18 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 // roster for current would call a search complete without this node's records. It takes an echo, since a manifest does
 // not tell whether the original of a cloned member is still answering.
 func (w *Witness) announced(now clock.Instant) bool {
-	admitted, count := w.self().Admitted, pollDials
+	admitted, count := w.member.self().Admitted, pollDials
 	if w.announcedAt == 0 { // all that are linked are asked at once, and then a few at a time
-		w.announcedAt, w.nextPoll, count = now.Mono+announceWait, now.Mono, len(w.roster.Members)
+		w.announcedAt, w.nextPoll, count = now.Mono+announceWait, now.Mono, len(w.member.roster.Members)
 	}
-	if w.settled(admitted) || now.Mono >= w.announcedAt {
+	if w.pledges.settled(admitted) || now.Mono >= w.announcedAt {
 		return true
 	}
 	stores := func(id wire.NodeID) uint64 {
-		m, _ := w.roster.ByID(id)
-		return max(w.roster.Shared(w.shows(id).everywhere), m.Admitted)
+		m, _ := w.member.roster.ByID(id)
+		return max(w.member.roster.Shared(w.shows(id).everywhere), m.Admitted)
 	}
-	lagging := slices.ContainsFunc(w.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
+	lagging := slices.ContainsFunc(w.member.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
 	if lagging {
 		w.poll(now, stores, admitted, count, pollDials)
 	}

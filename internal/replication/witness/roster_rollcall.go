@@ -14,10 +14,10 @@ func (w *Witness) callRoll(now clock.Instant) {
 	var stale []wire.NodeID
 	need := w.otherHalf()
 	w.cfg.View.Read(func(v *view.State) {
-		for i := range w.roster.Members {
-			id := w.roster.Members[i].ID
+		for i := range w.member.roster.Members {
+			id := w.member.roster.Members[i].ID
 			switch e := v.Entry(id); {
-			case id == w.cfg.Self || e.Manifest == nil || w.roster.Excused(id):
+			case id == w.cfg.Self || e.Manifest == nil || w.member.roster.Excused(id):
 			case e.Fresh(now):
 				need--
 			case w.cfg.Net.Path(id.FirstMachine()).State == wire.Up:

@@ -22,7 +22,7 @@ const (
 // standing returns the node's state. The first case that holds decides.
 func (w *Witness) standing() register.State {
 	switch paired := w.paired(); {
-	case w.origin() == 0:
+	case w.member.origin() == 0:
 		return register.Removed
 	case w.phase == fenced:
 		return register.Fenced
@@ -34,17 +34,17 @@ func (w *Witness) standing() register.State {
 		return register.Checking
 	case paired && w.lacksMore():
 		return register.Behind
-	case w.phase == checking || !w.begun() || !w.trusted() && !paired:
+	case w.phase == checking || !w.begun() || !w.pledges.trusted() && !paired:
 		return register.Confirming
-	case !w.admitted():
+	case !w.pledges.admitted():
 		return register.Joining
-	case paired && w.logged.State.Answers() && !w.mayName() && !w.mirrorIsAway():
+	case paired && w.logged.State.Answers() && !w.pledges.mayName() && !w.mirrorIsAway():
 		return register.Dropping
 	case paired:
 		return max(w.logged.State, register.Following)
 	case w.takingOver:
 		return register.Outwaiting
-	case w.dropsMirror():
+	case w.mirrors.dropsMirror():
 		return register.Dropping
 	}
 	return register.Serving
@@ -60,7 +60,7 @@ func (w *Witness) judge() (Status, error) {
 		s.Outrun = w.unreported()
 	}
 	s.Second = w.rivalled() || w.phase == checking && !w.Claimed()
-	if w.judgeMirror(&s); w.forGood && w.cfg.Setting != pledge.Anything {
+	if w.judgeMirror(&s); w.pledges.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
 			"while it is down, every search needs it. A narrower pledge needs a new key"
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/register"
 )
@@ -99,26 +98,15 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 	if unsaved != nil {
 		w.gate.refuse(refusal)
 	} else {
-		w.mirrorLeases.set(now.Mono, w.state.Own.p, status.MirrorNamed && !status.Paired)
+		w.mirrorLeases.set(now.Mono, w.pledges.own(), status.MirrorNamed && !status.Paired)
 		w.instructSole(now, w.shown.started)
-		w.gate.set(w.state.Own.p, w.state.Pending.p, refusal)
-		changed = changed || w.shown.own != w.state.Own.p
-		w.shown.own = w.state.Own.p
+		w.gate.set(w.pledges.own(), w.pledges.pending(), refusal)
+		changed = changed || w.shown.own != w.pledges.own()
+		w.shown.own = w.pledges.own()
 	}
 	if changed && old != nil {
 		w.cfg.Changed()
 	}
-}
-
-// witnessing returns the sets of witnesses that must each store an addendum before a write is acknowledged.
-// That holds whatever is pledged, so that every write outlasts a rollback.
-func (w *Witness) witnessing() (sets [][]wire.NodeID) {
-	for _, p := range [...]*pledge.Pledge{w.state.Own.p, w.state.Pending.p} {
-		if p != nil && len(p.Witnesses) > 0 {
-			sets = append(sets, p.Witnesses)
-		}
-	}
-	return sets
 }
 
 // showStanding gives the publisher this package's part of the manifest, if that has changed: the node's pledge, its
@@ -128,12 +116,7 @@ func (w *Witness) showStanding() {
 	if w.wards.change {
 		next.Held, next.Absences, w.wards.change = w.wards.held(), w.wards.absences(), false
 	}
-	next.Own, next.Site, next.Region = nil, w.placer.Site(), w.placer.Region
-	if w.trusted() && w.settled(w.self().Admitted) {
-		if next.Own = w.state.Own.p; w.chosen != nil && w.chosen == w.state.Pending.p {
-			next.Own = w.chosen
-		}
-	}
+	next.Own, next.Site, next.Region = w.pledges.published(), w.placer.Site(), w.placer.Region
 	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || next.Region != w.shown.standing.Region ||
 		!slices.Equal(next.Held, w.shown.standing.Held) || !next.Absences.Equal(w.shown.standing.Absences) {
 		w.cfg.Courier.SetStanding(next)

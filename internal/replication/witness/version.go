@@ -17,5 +17,5 @@ func (w *Witness) VersionConfirmed(now clock.Instant) bool {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.roster.Members) > 1 && !w.vouched
+	return len(w.member.roster.Members) > 1 && !w.vouched
 }

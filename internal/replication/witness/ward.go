@@ -57,7 +57,7 @@ type ward struct {
 	appendedAt time.Duration
 	// crowdedTo is until when the owner's register is not asked for entries, since the disk had no room for the last.
 	crowdedTo time.Duration
-	// joint says that the pledge before the header's still holds; see Witness.handsOver. It is set only along with a
+	// joint says that the pledge before the header's still holds; see pledgeChain.handsOver. It is set only along with a
 	// header of a higher number, so a handover that has ended here never begins again.
 	joint  bool
 	leases leases // given to the owner's mirror
@@ -116,23 +116,25 @@ type Wards struct {
 	early  []received
 	juror  juror
 	notice notice
+	// leaves has the wards for which this node's word still counted when it learnt of its removal.
+	leaves []wire.NodeID
 
 	openedAt, mergeFrom, nextLook time.Duration
 	strays                        bool // this start has dropped a ward that no member of its roster signed
 }
 
 // wardsNode is what Wards knows of the node's role as an owner.
-type wardsNode interface {
-	members() *roster.Roster
-	voice() register.Voice
+type wardsNode struct {
+	members func() *roster.Roster
+	voice   func() register.Voice
 	// originalVotedUntil returns when another process with the node's key may last have voted, or zero.
-	originalVotedUntil(now clock.Instant) time.Duration
-	outrunsOriginalsWrites(now clock.Instant, owner wire.NodeID, told stamp) bool
-	sawAllOf(*roster.Member) bool
-	knowsAllAdmissions() bool
+	originalVotedUntil     func(now clock.Instant) time.Duration
+	outrunsOriginalsWrites func(now clock.Instant, owner wire.NodeID, told stamp) bool
+	sawAllOf               func(*roster.Member) bool
+	knowsAllAdmissions     func() bool
 	// These two are the only calls that change anything there.
-	stored(now clock.Instant, roster uint64) bool
-	heardTell(from wire.NodeID, process uint64)
+	heardTell func(from wire.NodeID, process uint64)
+	stored    func(now clock.Instant, roster uint64) bool
 }
 
 // reply is a testimony, a plea or an assent that is due.

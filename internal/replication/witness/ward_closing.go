@@ -200,14 +200,3 @@ func (w *Wards) absences() *pledge.Absences {
 	}
 	return &a
 }
-
-// mayBeClosed reports whether an owner must warn a new process of a witness that its disk may have forgotten a closing.
-// It need not once a read quorum have lately shown that they hold none.
-func mayBeClosed(w *Witness, now clock.Instant) bool {
-	own := w.state.Own.p
-	open := func(c *contact) bool {
-		return c.claimed && !c.last.closed && w.heldAt(c) > 0 && now.Mono-w.heldAt(c) < rules.KeyLease
-	}
-	return placement.HasJuries(w.roster) && own.Number > pledge.First(w.self().WitnessReset) && own.Mirror == 0 &&
-		len(own.Witnesses) == pledge.MaxWitnesses && !w.quorum(rules.ReadQuorum, own.Witnesses, open)
-}

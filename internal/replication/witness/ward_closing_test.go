@@ -14,7 +14,7 @@ func TestAClosingIsShownOnlyOnceSavedAndOutlastsARestart(t *testing.T) {
 	owner.mustBegin("a")
 	net.run(time.Second)
 	w := net.nodes[1]
-	d, version := w.wards.ward(0), w.roster.Version()
+	d, version := w.wards.ward(0), w.member.roster.Version()
 	d.listed = true
 	if w.wards.closeWard(d, version); w.wards.absences() != nil {
 		t.Error("it is shown before it is saved")
@@ -30,9 +30,9 @@ func TestAClosingIsShownOnlyOnceSavedAndOutlastsARestart(t *testing.T) {
 func TestARemovedWitnessGivesNoConsentForAClosedWard(t *testing.T) {
 	net, _ := witnessedNet(t, 7)
 	w := net.nodes[1]
-	w.wards.closeWard(w.wards.ward(0), w.roster.Version())
-	if w.prepareParting(); slices.Contains(w.leaves, 0) || !slices.Contains(w.leaves, 2) {
-		t.Errorf("it consents for %v", w.leaves)
+	w.wards.closeWard(w.wards.ward(0), w.member.roster.Version())
+	if w.wards.prepareParting(); slices.Contains(w.wards.leaves, 0) || !slices.Contains(w.wards.leaves, 2) {
+		t.Errorf("it consents for %v", w.wards.leaves)
 	}
 }
 

@@ -82,6 +82,8 @@ type Config struct {
 	Relay func(*manifest.Manifest)
 }
 
+func (c *Config) publicKey() ed25519.PublicKey { return c.Key.Public().(ed25519.PublicKey) }
+
 // Witness is one node's part in the protocol, as owner and as witness of others.
 //
 // Receive queues messages. Each Tick handles them, saves what has changed, updates the status and the manifest, and
@@ -104,37 +106,50 @@ type Witness struct {
 	leasedFrom   atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
 	shownFrom    time.Duration                 // set only by Open
 	counts       counters
-	doubted      atomic.Bool // set by Doubt, and cleared by the next Tick
-	claimed      atomic.Bool // see Claimed
-	broken       atomic.Pointer[brokenLink]
+	doubted      atomic.Bool            // set by Doubt, and cleared by the next Tick
+	claimed      atomic.Bool            // see Claimed
 	warmingUp    atomic.Pointer[string] // see WarmingUp
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
-	mu     sync.Mutex
-	roster *roster.Roster
-	state  state
-	dirty  bool  // the owner's part of state differs from its file
-	notes  notes // as saved
-	wards  Wards
+	mu    sync.Mutex
+	state liveState
+	notes notes // as saved
+	wards Wards
 	owner
 	shown   shown
 	standIn standIn
 	resumer resumer // its trail is set only by Open
+
+	// The owner's parts. Each alone changes its own state, and knows only parts above it.
+	alarm   alarm
+	member  membership
+	pledges pledgeChain
+	mirrors mirrorNames
+	panel   panel
+}
+
+// newWitness gives each part the others that it reads. None has the Witness itself.
+func newWitness(cfg Config) *Witness {
+	w := &Witness{cfg: cfg, member: membership{cfg.Self, cfg.Chain.Current()}}
+	w.signer = signer{cfg.Key, contextOf(w.member.roster.Alliance())}
+	w.pledges = pledgeChain{cfg: &w.cfg, member: &w.member, signer: w.signer, state: &w.state}
+	w.mirrors = mirrorNames{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, state: &w.state}
+	w.panel = panel{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, claim: &w.claim}
+	return w
 }
 
 // Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.
 func Open(cfg Config, now clock.Instant) (*Witness, error) {
-	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
+	w := newWitness(cfg)
 	w.logged = cfg.Register.Status().Stance
-	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
 	w.inbox.budgets = map[wire.MachineID]ratelimit.Bucket{}
 	w.warmingUp.Store(new(storingPledge))
 	var err error
-	if err = w.openState(); err != nil {
+	if err = w.state.open(cfg.Data, cfg.Home); err != nil {
 		return nil, err
 	}
-	if w.Origin, err = ReadOrigin(cfg.Home, len(w.roster.Members) == 1); err != nil {
+	if w.Origin, err = ReadOrigin(cfg.Home, len(w.member.roster.Members) == 1); err != nil {
 		return nil, err
 	}
 	if w.copied { // the folder that it was copied from may have gone on
@@ -166,7 +181,11 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 
 // openWards also finds whether the data folder is an earlier copy.
 func (w *Witness) openWards(now clock.Instant) error {
-	w.wards = Wards{cfg: &w.cfg, node: w, signer: w.signer, counts: &w.counts, state: &w.state, mark: w.mark, notes: &w.notes}
+	node := wardsNode{
+		members: w.member.members, voice: w.voice, originalVotedUntil: w.originalVotedUntil, outrunsOriginalsWrites: w.outrunsOriginalsWrites,
+		sawAllOf: w.sawAllOf, knowsAllAdmissions: w.knowsAllAdmissions, heardTell: w.panel.heardTell, stored: w.stored,
+	}
+	w.wards = Wards{cfg: &w.cfg, node: node, signer: w.signer, counts: &w.counts, state: &w.state.state, mark: w.mark, notes: &w.notes}
 	whole, err := w.wards.open(now)
 	if err != nil {
 		return err
@@ -184,10 +203,8 @@ func (w *Witness) openWards(now clock.Instant) error {
 	return w.saveState() // before the log is written afresh, which would hide that it was old
 }
 
-func (w *Witness) members() *roster.Roster { return w.roster }
-
 // unsaved reports whether the state differs from its file.
-func (w *Witness) unsaved() bool { return w.dirty || w.wards.dirty }
+func (w *Witness) unsaved() bool { return w.state.dirty || w.wards.dirty }
 
 // Tick handles what was received, and returns the time until it is due again.
 func (w *Witness) Tick(now clock.Instant) time.Duration {
@@ -202,7 +219,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 		}
 		w.hear(now, &in)
 	}
-	w.due = w.nextWatch
+	w.alarm.set(w.nextWatch)
 	w.stepRecovery(now)
 	w.hearPostponed(now)
 	watching := now.Mono >= w.nextWatch
@@ -211,23 +228,23 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	}
 	w.mover.step(w, now)
 	w.stepPledge(now)
-	w.stepDrop(now)
+	w.mirrors.stepDrop(now, w.phase, w.logged.Dismissed, w.shown.standing.Own)
 	w.stepOutdating(now)
 	w.stepLease(now)
 	w.stepHomeLease(now)
 	if w.phase == checked {
 		w.wards.lookAtWards(now)
-		w.dueBy(min(w.wards.nextLook, w.wards.stepLifts(now)))
-		w.wards.change = w.wards.juror.look(now, w.cfg.View, w.roster) || w.wards.change
+		w.alarm.dueBy(min(w.wards.nextLook, w.wards.stepLifts(now)))
+		w.wards.change = w.wards.juror.look(now, w.cfg.View, w.member.roster) || w.wards.change
 	}
-	w.dueBy(w.wards.tendRegisters(now))
+	w.alarm.dueBy(w.wards.tendRegisters(now))
 	w.noteWarmUp(now)
 
 	err := w.save(now)
 	err = errors.Join(err, w.keepResumeNote(now))
 	if w.show(now, err); err != nil || w.wards.unlogged {
 		w.wards.replies, w.wards.reports = nil, nil // they are asked for again
-		w.dueBy(now.Mono + retryMost)
+		w.alarm.dueBy(now.Mono + retryMost)
 	}
 	if err != nil {
 		w.wards.relays = nil
@@ -236,21 +253,18 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	}
 	w.wards.sendReplies(w.echoes(now))
 	w.sendRenewals(now)
-	w.sendTells(now)
+	w.tellWitnesses(now)
 	if watching && w.shown.started != 0 {
 		w.cfg.Register.Refresh()
 	}
-	return max(min(w.due, w.nextWatch)-now.Mono, 0)
+	return max(min(w.alarm.due, w.nextWatch)-now.Mono, 0)
 }
-
-// dueBy asks for the next Tick no later than at.
-func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
 
 // save writes the mark, the addenda log and the state file, as far as they have changed. The log is only for others, so
 // its failure is no error: it leaves wards.unlogged set, and the node then confirms none of their writes.
 func (w *Witness) save(now clock.Instant) error {
 	if w.phase == checked {
-		w.pledged = max(w.pledged, w.newestPledge().Number)
+		w.pledged = max(w.pledged, w.pledges.newestPledge().Number)
 	}
 	if err := w.saveNotes(); err != nil {
 		return err
@@ -286,7 +300,7 @@ func (w *Witness) saveState() error {
 	if err := w.mark.noteGeneration(w.state.Generation); err != nil {
 		return err
 	}
-	w.dirty, w.wards.dirty = false, false
+	w.state.dirty, w.wards.dirty = false, false
 	return nil
 }
 
@@ -302,7 +316,7 @@ func (w *Witness) Finish(now clock.Instant) (judged, needed bool) {
 	defer w.mu.Unlock()
 	w.nextWatch = now.Mono
 	serves := w.Status().Answers && w.hasLease(now)
-	return serves && w.state.Own.p.Kind.KeepsToManifest(), serves && (w.wards.giveNotice(now) || w.mover.moving(now))
+	return serves && w.pledges.own().Kind.KeepsToManifest(), serves && (w.wards.giveNotice(now) || w.mover.moving(now))
 }
 
 // Claimed reports whether this process may have told a witness that it speaks for the node's key.

@@ -431,7 +431,7 @@ func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
 func TestAMemberThatDropsALongerRosterConfirmsTheNodes(t *testing.T) {
 	n := newNet(t, 3).nodes[0]
 	n.noteRoster(clock.Instant{}, 1, &message{roster: 5<<32 | 7})
-	if n.noteRoster(clock.Instant{}, 1, &message{roster: n.roster.Version()}); n.showed(1) != n.roster.Number {
+	if n.noteRoster(clock.Instant{}, 1, &message{roster: n.member.roster.Version()}); n.showed(1) != n.member.roster.Number {
 		t.Errorf("it is taken to show roster %d", n.showed(1))
 	}
 }

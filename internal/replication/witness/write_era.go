@@ -17,10 +17,10 @@ func (w *Witness) begun() bool {
 // writes have ended.
 func (w *Witness) begin(now clock.Instant) {
 	if !w.gate.refuse(ErrRecovering) {
-		w.dueBy(now.Mono + 10*time.Millisecond)
+		w.alarm.dueBy(now.Mono + 10*time.Millisecond)
 		return
 	}
-	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr()}
+	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.member.self().Addr()}
 	w.noteOriginal()
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || w.justClosed()}
@@ -30,10 +30,10 @@ func (w *Witness) begin(now clock.Instant) {
 	if w.accepting && (w.gaps || w.inherited()) {
 		s.Lineage = nil
 	}
-	s.Lineage, s.Writer, w.dirty = append(s.Lineage, e), w.publicKey(), true
-	if w.accepting && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
+	s.Lineage, s.Writer, w.state.dirty = append(s.Lineage, e), w.cfg.publicKey(), true
+	if w.accepting && (w.pledges.own().Kind != pledge.Anything || w.pledges.pending() != nil) {
 		// Deleted records may be back, and lie outside the last pledge.
-		s.TrustedFrom = w.newestPledge().Number + 1
+		w.pledges.distrust()
 	}
 	if w.paired() { // the register's tails take the place of progress stamps
 		w.reporter.begin(e, position{})
@@ -41,7 +41,7 @@ func (w *Witness) begin(now clock.Instant) {
 	}
 	// Nobody is told of a write before the mirror has it, or the mirror's copy would pass for an old one.
 	// The disk's last writes may have failed for want of the mirror, and then neither the mark nor a witness knows of them.
-	reported, former := e.Start, w.formerMirrorMayAnswer()
+	reported, former := e.Start, w.mirrors.formerMirrorMayAnswer()
 	if w.withheld = 0; (w.cfg.Mirror != nil || former) && w.told < e.Start && !e.Loss && !w.vouched && !s.Lineage.lostAfter(w.told) {
 		reported, w.withheld = w.told, e.Start
 	}
@@ -54,8 +54,6 @@ func (w *Witness) reportWithheld() {
 	if w.withheld != 0 && !w.outdating.parting && (w.cfg.Mirror == nil || w.mirrorLevel()) {
 		w.reporter.advance(w.reportable(w.withheld))
 		w.withheld = 0
-		for _, c := range w.contacts {
-			c.poke()
-		}
+		w.panel.pokeAll()
 	}
 }

@@ -26,7 +26,7 @@ type soleTerms struct {
 // instructSole gives the register its Sole if that has changed, and tells it of the echoes since. The pledges are saved. Epoch is
 // zero unless the node signs its own manifests.
 func (w *Witness) instructSole(now clock.Instant, epoch uint64) {
-	t := soleTerms{w.roster, w.state.Own.p, w.state.Pending.p, w.shown.standing.Own, epoch, register.Present}
+	t := soleTerms{w.member.roster, w.pledges.own(), w.pledges.pending(), w.shown.standing.Own, epoch, register.Present}
 	if !w.hasLease(now) {
 		t.presence, w.shown.returnsAt = register.Lapsed, now.Mono+returnTime
 	} else if now.Mono < w.shown.returnsAt {
@@ -36,16 +36,13 @@ func (w *Witness) instructSole(now clock.Instant, epoch uint64) {
 	if w.shown.sole = t; changed {
 		w.cfg.Register.SetSole(w.soleOf(&t))
 	}
-	for _, c := range w.contacts {
-		if epoch != 0 && c.claimed && (changed || c.metAt != c.heardAt) {
-			c.metAt = c.heardAt
-			w.cfg.Register.Met(w.keyOf(c), c.last.nonce, !c.last.doubt && !c.last.unsure)
-		}
+	if epoch != 0 {
+		w.panel.introduce(changed)
 	}
 }
 
 func (w *Witness) soleOf(t *soleTerms) register.Sole {
-	claim, sets := w.claim, w.witnessing()
+	claim, sets := w.claim, w.pledges.witnessing()
 	s := register.Sole{Epoch: t.epoch, Pledge: t.shown, Presence: t.presence, Stamps: func() []byte { return appendStamps(claim, w.reporter.stamp(w.signer)) }}
 	if len(sets) > 0 {
 		s.Duty = register.Witnessed
@@ -56,20 +53,10 @@ func (w *Witness) soleOf(t *soleTerms) register.Sole {
 	for _, set := range sets {
 		s.Setups = append(s.Setups, &register.Setup{Witnesses: keysOf(t.roster, set)})
 	}
-	for _, c := range w.contacts {
-		s.Witnesses = append(s.Witnesses, w.keyOf(c))
+	for _, c := range w.panel.contacts {
+		s.Witnesses = append(s.Witnesses, w.panel.keyOf(c))
 	}
 	return s
-}
-
-func (w *Witness) keyOf(c *contact) register.Key {
-	member, _ := w.roster.ByID(c.id)
-	return register.KeyOf(member.Key)
-}
-
-// holdsManifest reports whether the witness's process that last echoed could list this node with a manifest that has the pledge p.
-func (w *Witness) holdsManifest(c *contact, p *pledge.Pledge) bool {
-	return c.claimed && w.cfg.Register.Holder(w.keyOf(c), p) == c.last.nonce
 }
 
 // appendStamps returns those of a register.Rider.
