@@ -15,5 +15,5 @@ FAULTS = [
     Fault("A juror learns nothing from the others", "replication/vouching/jury.go", "_, ok = ps.carried(m)", ""),
     Fault("A node that has given notice goes at once", "node/core/member.go", " || needed", " || needed && false"),
     Fault("A node that has given notice closes nobody", WITNESS + "ward_notice.go", "return n.given() && max(", "return false && max("),
-    Fault("A node with no witness to spare waits as usual", WITNESS + "pledge_watch.go", "else if hurries {", "else if hurries && false {"),
+    Fault("A node with no witness to spare waits as usual", WITNESS + "panel.go", "else if hurries {", "else if hurries && false {"),
 ]

@@ -13,7 +13,7 @@ FAULTS = [
     Fault("A resume takes either witness", RESUME, "range w.resumer.from.Via", "range witnesses"),
     Fault("A note lasts for ever", RESUME, "n.age(now) < ResumeWithin &&", ""),
     Fault("An operator's word is passed on", RESUME, "w.vettedByOthers && !w.vouched", "w.vettedByOthers"),
-    Fault("A resume needs no half", "replication/witness/roster_confirm.go", "\t\treturn w.otherHalf()\n", "\t\treturn 0\n"),
+    Fault("A resume needs no half", "replication/witness/roster_confirm.go", "\t\treturn po.otherHalf()\n", "\t\treturn 0\n"),
     Fault("A resume vouches for every ward", RESUME, "d.inherited || d.confirmed && d.current", "true", (Tests("replication/witness", "TestANoteNames"),)),
     Fault("A part-time member helps to settle", SETTLE, "case r.votedIn(base, m):", "default:", MODEL),
     Fault("A part-time member helps to supersede", SETTLE, "case r.votedIn(n, m):", "default:", MODEL),

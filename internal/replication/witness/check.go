@@ -101,7 +101,7 @@ func (w *Witness) check(now clock.Instant) {
 	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() && !w.paired() {
 		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
 	}
-	short, oldest := w.unconfirmed()
+	short, oldest := w.poller.unconfirmed(w.resumes())
 	shown := w.pledges.jointly(func(ids []wire.NodeID) bool {
 		return w.checkQuorum(ids, func(c *contact) bool { return c.shown != 0 })
 	})
@@ -119,12 +119,12 @@ func (w *Witness) check(now clock.Instant) {
 		}
 	case w.rivalled():
 	case short > 0:
-		w.seekConfirmers(now, short, oldest)
+		w.poller.seekConfirmers(now, short, oldest, w.checkingSince)
 	case len(w.member.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
 		w.alarm.dueBy(w.checkingSince + loneWait)
 	case !w.pledges.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
 		if now.Mono >= w.checkingSince+askOthersAfter {
-			w.poll(now, w.showed, w.member.roster.Number, pollDials, pollDials)
+			w.poller.poll(now, w.poller.showed, w.member.roster.Number, pollDials, pollDials)
 		}
 	case w.unproven() != "":
 	case !w.awaitStragglers(now):

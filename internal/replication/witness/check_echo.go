@@ -55,7 +55,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		if c != nil {
 			c.noteShown(rival, w.Claimed())
 		}
-		w.noteRoster(now, from, m)
+		w.poller.noteRoster(now, from, m)
 	}
 	if h.forGood() {
 		w.pledges.setForGood()
@@ -96,7 +96,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 func (w *Witness) adopt(now clock.Instant, h stamp) {
 	// A header is told only once its reset is settled. So if the members confirm a roster without that, new stewards have dropped it.
 	if h.Major >= pledge.First(w.member.self().WitnessReset+1) {
-		if short, _ := w.unconfirmed(); short > 0 || len(w.member.roster.Members) == 1 {
+		if short, _ := w.poller.unconfirmed(w.resumes()); short > 0 || len(w.member.roster.Members) == 1 {
 			return // the reset may be yet to come
 		}
 	}

@@ -39,6 +39,9 @@ type contact struct {
 // poke has a tell sent at once, for the sake of a new echo.
 func (c *contact) poke() { c.poked, c.wait = true, 0 }
 
+// ask is poke that waits for the next tell to be due.
+func (c *contact) ask() { c.poked = true }
+
 // lately reports whether the witness's last echo may still count toward a quorum.
 func (c *contact) lately(now clock.Instant) bool {
 	return c.claimed && !c.last.unsure && now.Mono-c.askedAt < rules.ReplyTime

@@ -17,6 +17,7 @@ func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
 	clone.owner, clone.wards.nonce = original.owner, original.wards.nonce
 	// A part points at the other parts of its node, so only what it has learnt is copied.
 	clone.pledges.header, clone.pledges.newest = original.pledges.header, original.pledges.newest
+	clone.poller.asker, clone.poller.rosters = original.poller.asker, original.poller.rosters
 	clone.panel.contacts = slices.Clone(original.panel.contacts)
 	for i, c := range clone.panel.contacts {
 		clone.panel.contacts[i] = new(*c)

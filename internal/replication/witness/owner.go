@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/register"
 )
 
@@ -42,16 +41,13 @@ type owner struct {
 	told, withheld uint64
 	vouched        bool           // the operator has waived this check; see Vouch
 	soughtVouch    *clock.Instant // when it last looked for the operator's word
+	wishedAt       time.Duration  // since when a pledge has been wanted that no write is waiting for, or 0
 	stragglersBy   time.Duration  // zero until a quorum has answered
 
 	nextWatch time.Duration
 
 	lessee
 	pairer
-	poller
-	pledger
-	placer *placement.Placer
-	mover  mover
 }
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {
@@ -90,7 +86,8 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 		w.phase = lost
 	}
 	w.expectMirrored()
-	if w.openPledger(now); w.rival && w.renamed() {
+	w.chooser.open(now)
+	if w.restart(now); w.rival && w.renamed() {
 		w.rival, w.renamedFrom = false, w.place
 	}
 	w.openLessee()

@@ -13,7 +13,7 @@ func (w *Witness) tellWitnesses(now clock.Instant) {
 	}
 	waiting, resting := w.phase == checking || w.pledges.pending() != nil, !w.Claimed() && !w.rivalled()
 	w.panel.sendTells(now, waiting, resting, func(c *contact) message {
-		m := message{kind: tell, asker: w.wards.nonce, sent: now.Mono, needs: w.mover.moving(now)}
+		m := message{kind: tell, asker: w.wards.nonce, sent: now.Mono, needs: w.chooser.mover.moving(now)}
 		if w.mayClaim(c) {
 			m.stamps[claim], m.over = w.claim, c.shown
 		}

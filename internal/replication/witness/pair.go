@@ -136,13 +136,13 @@ func (w *Witness) mirrorIsAway() bool {
 // mayPair reports whether the next pledge may turn the register on.
 func (w *Witness) mayPair() bool {
 	witnesses := w.pledges.own().Witnesses
-	return w.suitsPair() && w.successors == nil && w.state.Dropped == 0 && !w.takingOver && w.Home.owed == 0 && w.Home.unheard == 0 && w.mirrorLevel() && w.cfg.MirrorPairs() &&
+	return w.suitsPair() && w.chooser.successors == nil && w.state.Dropped == 0 && !w.takingOver && w.Home.owed == 0 && w.Home.unheard == 0 && w.mirrorLevel() && w.cfg.MirrorPairs() &&
 		len(witnesses) > 0 && w.panel.remaining(witnesses) == len(witnesses) && !slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 
 // wantsClosing reports whether the register is to be closed.
 func (w *Witness) wantsClosing() bool {
-	return !w.suitsPair() && !w.mirrorIsAway() || !w.pledges.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
+	return !w.suitsPair() && !w.mirrorIsAway() || !w.pledges.newestPledge().Paired || w.chooser.successors != nil && (len(*w.chooser.successors) == 0 || slices.ContainsFunc(*w.chooser.successors, w.runsReleased))
 }
 
 func (w *Witness) mayDrain(stored func(*contact) bool) bool {
@@ -171,16 +171,13 @@ func (w *Witness) stepPairedPledge(now clock.Instant, stored func(*contact) bool
 		if w.agreedTo == pending && w.logged.Open && w.logged.Settled >= pending.Number {
 			w.commit(now)
 		}
-	case w.successors == nil || w.wantsClosing() || w.logged.State != register.Leading || w.logged.Settled < own.Number:
+	case w.chooser.successors == nil || w.wantsClosing() || w.logged.State != register.Leading || w.logged.Settled < own.Number:
 	default:
-		strangers := slices.DeleteFunc(slices.Clone(*w.successors), func(id wire.NodeID) bool { return slices.Contains(own.Witnesses, id) || !w.keepsNoRegisters(id) })
-		if len(strangers) > 0 && now.Mono >= w.nextPoll {
-			w.nextPoll = now.Mono + pollEvery
-			for _, id := range strangers {
-				w.question(id)
-			}
-		} else if len(strangers) == 0 && w.reachable(now) {
-			w.setPending(now, pairedPledge(own.Number+1, *w.successors, w.cfg.Mirror))
+		strangers := slices.DeleteFunc(slices.Clone(*w.chooser.successors), func(id wire.NodeID) bool { return slices.Contains(own.Witnesses, id) || !w.keepsNoRegisters(id) })
+		if len(strangers) > 0 {
+			w.poller.questionAll(now, strangers)
+		} else if w.reachable(now) {
+			w.setPending(now, pairedPledge(own.Number+1, *w.chooser.successors, w.cfg.Mirror))
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/rules"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
 )
 
 // panel is the owner's witnesses, with what each has echoed to this process. It counts their quorums and paces the tells to them.
@@ -124,4 +126,29 @@ func (pn *panel) introduce(all bool) {
 			pn.cfg.Register.Met(pn.keyOf(c), c.last.nonce, !c.last.doubt && !c.last.unsure)
 		}
 	}
+}
+
+// keeps returns the committed pledge's witnesses that have not been silent or out of reach for too long. With hurries it
+// keeps none that is out of reach. It pokes those that do not vouch for the node.
+func (pn *panel) keeps(now clock.Instant, v *view.State, hurries bool) (kept []wire.NodeID) {
+	own := pn.pledges.own()
+	for _, c := range pn.contacts {
+		e := v.Entry(c.id)
+		if e.Fresh(now) {
+			c.silentSince = now.Mono
+			if _, vouches := e.Manifest.Standing.Holds(pn.cfg.Self); !vouches {
+				c.poke()
+			}
+		}
+		if pn.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down {
+			c.apartSince = now.Mono
+		} else if hurries {
+			continue
+		}
+		// Two members behind NAT hear of each other by gossip, and never connect.
+		if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter && now.Mono-c.apartSince < manifest.Lease+replaceAfter {
+			kept = append(kept, c.id)
+		}
+	}
+	return kept
 }

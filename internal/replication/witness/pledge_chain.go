@@ -133,8 +133,10 @@ func (pc *pledgeChain) admitted() bool { return pc.settled(pc.member.origin()) }
 
 // settled reports whether so many members store roster n that no planner can still take an earlier one for current.
 func (pc *pledgeChain) settled(n uint64) bool {
-	return n == 1 || n > 1 && roster.NumberOf(pc.state.Settled) >= n
+	return n == 1 || n > 1 && pc.lastSettled() >= n
 }
+
+func (pc *pledgeChain) lastSettled() uint64 { return roster.NumberOf(pc.state.Settled) }
 
 func (pc *pledgeChain) settle(n uint64) {
 	if n > 0 && !pc.settled(n) {

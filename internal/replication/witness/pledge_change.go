@@ -2,37 +2,25 @@ package witness
 
 import (
 	"slices"
-	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/rules"
 )
 
-// pledger is the state from which the node's next pledge is decided.
-type pledger struct {
-	successors  *[]wire.NodeID // the witnesses to name next, if they are to change
-	wishedAt    time.Duration  // since when a pledge has been wanted that no write is waiting for, or 0
-	shrinksFrom time.Duration  // until when the set of witnesses keeps its size
-}
-
-func (w *Witness) openPledger(now clock.Instant) {
-	w.placer = placement.New(now, placement.Owner{Self: w.cfg.Self, Net: w.cfg.Net, Mirrored: w.cfg.Mirror != nil, Region: pledge.RegionOf(w.cfg.Region)})
-	w.restart(now)
-}
+// When the owner takes each step of its pledgeChain.
 
 // stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
 func (w *Witness) stepPledge(now clock.Instant) {
 	// A namesake's check goes by whether its admission was settled before the merge, and any by what was before new stewards; see unproven.
-	if n := w.member.origin(); w.phase <= checked && !w.pledges.admitted() && n > 0 && !w.mayBeWrongNamesake() && !w.missedStewards() && w.stored(now, n) && w.announced(now) {
+	if n := w.member.origin(); w.phase <= checked && !w.pledges.admitted() && n > 0 && !w.mayBeWrongNamesake() && !w.missedStewards() && w.poller.stored(now, n) && w.poller.announced(now) {
 		w.pledges.settle(n)
 	}
 	if w.phase != checked || !w.begun() || !w.pledges.admitted() || w.paired() && !w.pledges.newestPledge().Paired {
 		return
 	}
-	if w.pledges.predatesStewards() && w.stored(now, w.member.roster.StewardsSet) {
+	if w.pledges.predatesStewards() && w.poller.stored(now, w.member.roster.StewardsSet) {
 		w.pledges.settle(w.member.roster.StewardsSet)
 	}
 	if !w.pledges.header.exists() {
@@ -82,7 +70,7 @@ func (w *Witness) agreed(now clock.Instant, stored func(*contact) bool) bool {
 func (w *Witness) released(now clock.Instant, stored func(*contact) bool) bool {
 	witnesses := w.pledges.own().Witnesses
 	agreed, _ := w.panel.tally(witnesses, stored)
-	return 2*(agreed+w.panel.departed(witnesses)) >= len(witnesses) || w.stored(now, w.member.roster.Number)
+	return 2*(agreed+w.panel.departed(witnesses)) >= len(witnesses) || w.poller.stored(now, w.member.roster.Number)
 }
 
 func (w *Witness) signHeader(now clock.Instant) {
@@ -102,7 +90,8 @@ func (w *Witness) commit(now clock.Instant) {
 		w.mirrors.drop(leasedMirror(old))
 	}
 	w.pledges.commit()
-	w.successors, w.vettedByOthers = nil, w.vettedByOthers || len(next.Witnesses) > 0
+	w.chooser.forget()
+	w.vettedByOthers = w.vettedByOthers || len(next.Witnesses) > 0
 	if w.panel.meet(now); w.panel.remaining(next.Witnesses) < len(next.Witnesses) {
 		w.nextWatch = now.Mono // writes may need more witnesses than are still members
 	}
@@ -111,14 +100,14 @@ func (w *Witness) commit(now clock.Instant) {
 func (w *Witness) propose(now clock.Instant) {
 	own := w.pledges.own()
 	witnesses := own.Witnesses
-	if w.successors != nil {
-		witnesses = *w.successors
+	if w.chooser.successors != nil {
+		witnesses = *w.chooser.successors
 	}
 	kind, mirror := w.pledges.wantedKind(len(witnesses)), w.wantedMirror(now)
 	pairs := mirror != 0 && w.mayPair()
 	switch {
 	case !w.pledges.trusted() || own.Paired || kind == pledge.Manifest && own.Kind != kind || w.mirrorLeases.wantsPledge(own):
-	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && !pairs && !w.outdatesMirror():
+	case kind == own.Kind && mirror == own.Mirror && w.chooser.successors == nil && !pairs && !w.outdatesMirror():
 		w.wishedAt = 0
 		return
 	case !w.reachable(now):

@@ -103,7 +103,7 @@ func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
 	case name == leasedMirror(w.pledges.own()):
 		return name
 	// Once enough members store the roster, every later start of this node knows that it has had a mirror.
-	case w.pledges.mayName() && w.mirrorLevel() && (w.mayPair() || w.cannotPair()) && (w.member.roster.Number == 1 || w.stored(now, w.member.roster.Number)):
+	case w.pledges.mayName() && w.mirrorLevel() && (w.mayPair() || w.cannotPair()) && (w.member.roster.Number == 1 || w.poller.stored(now, w.member.roster.Number)):
 		return name
 	}
 	return 0

@@ -25,7 +25,7 @@ const (
 	moveWait = 8 * time.Second
 )
 
-// mover is an owner's state of that. It is zero unless a move is under way, or has been given up.
+// mover is a chooser's state of that. It is zero unless a move is under way, or has been given up.
 type mover struct {
 	endsAt time.Duration
 	found  bool // enough members stay
@@ -45,67 +45,71 @@ func (mv *mover) hearEcho(from wire.NodeID, m *message) {
 	}
 }
 
-// step sets the owner's successors once it has found enough that stay.
-func (mv *mover) step(w *Witness, now clock.Instant) {
-	defer func() { w.wards.setGeneral(mv.endsAt != 0 && !mv.found) }()
+// general reports whether a move has begun, and has not found enough members that stay.
+func (mv *mover) general() bool { return mv.endsAt != 0 && !mv.found }
+
+// stepMove sets the successors once it has found enough that stay. Stopping says that this node has given notice itself.
+func (ch *chooser) stepMove(now clock.Instant, phase phase, stopping bool) {
+	mv := &ch.mover
 	noticed := func(c *contact) bool { return c.last.leaving && now.Mono < c.heardAt+2*answerWait }
-	own := w.pledges.own().Witnesses
-	if w.phase != checked || len(own) < pledge.MaxWitnesses || !placement.HasJuries(w.member.roster) ||
-		!w.wards.notice.given() && !slices.ContainsFunc(w.panel.contacts, noticed) {
+	own := ch.pledges.own().Witnesses
+	if phase != checked || len(own) < pledge.MaxWitnesses || !placement.HasJuries(ch.member.roster) ||
+		!stopping && !slices.ContainsFunc(ch.panel.contacts, noticed) {
 		*mv = mover{}
 		return
 	}
 	var kept []wire.NodeID
-	w.cfg.View.Read(func(v *view.State) {
+	ch.cfg.View.Read(func(v *view.State) {
 		kept = slices.DeleteFunc(slices.Clone(own), func(id wire.NodeID) bool {
-			c := w.panel.contact(id)
-			return c == nil || c.last.leaving || !v.Entry(id).Fresh(now) || w.cfg.Net.Path(id.FirstMachine()).State == wire.Down
+			c := ch.panel.contact(id)
+			return c == nil || c.last.leaving || !v.Entry(id).Fresh(now) || ch.cfg.Net.Path(id.FirstMachine()).State == wire.Down
 		})
 	})
-	if w.pledges.pending() == nil && len(kept) >= rules.ClosingQuorum {
+	if ch.pledges.pending() == nil && len(kept) >= rules.ClosingQuorum {
 		*mv = mover{}
 		return
 	}
 	if mv.endsAt == 0 {
-		mv.endsAt, w.successors = now.Mono+moveWait, nil
+		mv.endsAt, ch.successors = now.Mono+moveWait, nil
 	}
-	if !mv.moving(now) || w.pledges.pending() != nil || w.successors != nil {
+	if !mv.moving(now) || ch.pledges.pending() != nil || ch.successors != nil {
 		mv.asked = nil
 		return
 	}
-	mv.survey(w, now, kept)
+	ch.survey(now, kept)
 }
 
-func (mv *mover) survey(w *Witness, now clock.Instant, kept []wire.NodeID) {
+func (ch *chooser) survey(now clock.Instant, kept []wire.NodeID) {
+	mv := &ch.mover
 	if mv.asked == nil {
-		w.cfg.View.Read(func(v *view.State) {
-			if mv.running = runningVoters(now, v, w.cfg.Net); 100*mv.running >= leastRunning*v.Roster.Voters() {
-				mv.asked = w.placer.Candidates(now, v, w.member.roster, w.member.origin(), w.pledges.own().Witnesses)
+		ch.cfg.View.Read(func(v *view.State) {
+			if mv.running = runningVoters(now, v, ch.cfg.Net); 100*mv.running >= leastRunning*v.Roster.Voters() {
+				mv.asked = ch.placer.Candidates(now, v, ch.member.roster, ch.member.origin(), ch.pledges.own().Witnesses)
 			}
 		})
 		mv.asked, mv.askedAt, mv.stays = mv.asked[:min(len(mv.asked), mostAsked)], now.Mono, map[wire.NodeID]bool{}
 		for _, id := range mv.asked {
-			w.question(id)
+			ch.question(id)
 		}
 	}
 	staying := slices.DeleteFunc(slices.Clone(mv.asked), func(id wire.NodeID) bool { return !mv.stays[id] })
-	need := max(len(mv.asked)*w.member.roster.Voters()/(3*max(mv.running, 1)), pledge.MaxWitnesses-len(kept))
+	need := max(len(mv.asked)*ch.member.roster.Voters()/(3*max(mv.running, 1)), pledge.MaxWitnesses-len(kept))
 	unheard := 0
 	for _, id := range mv.asked {
-		if _, heard := mv.stays[id]; !heard && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
+		if _, heard := mv.stays[id]; !heard && ch.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
 			unheard++
 		}
 	}
 	switch {
 	case len(staying) >= need:
 		mv.found = true
-		w.cfg.View.Read(func(v *view.State) {
-			w.successors = new(w.placer.Among(now, v, w.member.roster, slices.Concat(kept, staying)))
+		ch.cfg.View.Read(func(v *view.State) {
+			ch.successors = new(ch.placer.Among(now, v, ch.member.roster, slices.Concat(kept, staying)))
 		})
 	case len(staying)+unheard < need || now.Mono >= mv.askedAt+surveyWait:
 		mv.endsAt = now.Mono
 	default:
-		w.alarm.dueBy(mv.askedAt + surveyWait)
+		ch.alarm.dueBy(mv.askedAt + surveyWait)
 	}
 }
 

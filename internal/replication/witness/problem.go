@@ -70,7 +70,7 @@ func (w *Witness) describe(state register.State) string {
 }
 
 func (w *Witness) describeJoining() string {
-	if !w.pledges.settled(w.member.self().Admitted) && w.announcedAt != 0 {
+	if !w.pledges.settled(w.member.self().Admitted) && w.poller.announcedAt != 0 {
 		return fmt.Sprintf("waiting up to %.0f s for the last members to store roster %d, which admits this node", announceWait.Seconds(), w.member.self().Admitted)
 	}
 	return fmt.Sprintf("waiting until enough members have stored roster %d, which admits this node or resets its witnesses. "+
@@ -115,7 +115,7 @@ func (w *Witness) describeWait() string {
 		remedy = vouch + ". If members are gone for good, a steward can remove them or reset this node's witnesses"
 	}
 	var silent []string
-	short, _ := w.unconfirmed()
+	short, _ := w.poller.unconfirmed(w.resumes())
 	reached := func(c *contact) bool { return c.claimed && !c.last.unsure || !w.Claimed() && c.shown != 0 }
 	switch checks := w.phase == checking; {
 	case checks && len(w.member.roster.Members) == 1 && w.unproven() == "":
@@ -124,7 +124,7 @@ func (w *Witness) describeWait() string {
 		return "recovering: nobody can confirm that this node's disk is current, since " + w.unproven() + vouch
 	case checks && w.panel.canvassing():
 		for i := range w.member.roster.Members {
-			if m := &w.member.roster.Members[i]; m.ID != w.cfg.Self && w.showed(m.ID) != w.member.roster.Number {
+			if m := &w.member.roster.Members[i]; m.ID != w.cfg.Self && w.poller.showed(m.ID) != w.member.roster.Number {
 				silent = append(silent, m.Archive)
 			}
 		}
@@ -134,7 +134,7 @@ func (w *Witness) describeWait() string {
 		}
 	case checks && short > 0 && w.pledges.jointly(func(ids []wire.NodeID) bool { return w.checkQuorum(ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
-			"Check that they are up, and the peer port both ways", w.confirmers()) + vouch
+			"Check that they are up, and the peer port both ways", w.poller.confirmers(w.resumes())) + vouch
 	}
 	for _, c := range w.panel.contacts {
 		if m, ok := w.member.roster.ByID(c.id); ok && !reached(c) {

@@ -43,30 +43,33 @@ func drawSample(r *roster.Roster, self wire.NodeID) (sample []wire.NodeID) {
 	return slices.Clone(sample[:sampleSize])
 }
 
-// confirmers returns how many other voters make up half of the roster.
-func (w *Witness) confirmers() int {
-	if w.resumes() {
-		return w.otherHalf()
+// redraw follows a change of the roster.
+func (po *poller) redraw() { po.sample = drawSample(po.member.roster, po.cfg.Self) }
+
+// confirmers returns how many other voters make up half of the roster, for a process that resumes or one that does not.
+func (po *poller) confirmers(resumes bool) int {
+	if resumes {
+		return po.otherHalf()
 	}
-	return min(w.member.roster.Half(), w.member.roster.Voters()-1) // a node that is no voter has three to ask, or more
+	return min(po.member.roster.Half(), po.member.roster.Voters()-1) // a node that is no voter has three to ask, or more
 }
 
 // otherHalf is the same for a node that knows its own roster not to have gone back, and so counts itself if it votes.
-func (w *Witness) otherHalf() int {
-	if w.member.roster.Excused(w.cfg.Self) {
-		return w.member.roster.Half()
+func (po *poller) otherHalf() int {
+	if po.member.roster.Excused(po.cfg.Self) {
+		return po.member.roster.Half()
 	}
-	return w.member.roster.Half() - 1
+	return po.member.roster.Half() - 1
 }
 
 // unconfirmed returns how many more members must show a roster from oldest up to the node's own, before its check can end.
-func (w *Witness) unconfirmed() (need int, oldest uint64) {
-	need, oldest = w.confirmers(), 1
-	sample, all := w.sample, w.panel.canvassing()
+func (po *poller) unconfirmed(resumes bool) (need int, oldest uint64) {
+	need, oldest = po.confirmers(resumes), 1
+	sample, all := po.sample, po.panel.canvassing()
 	if all {
-		need, oldest, sample = len(w.member.roster.Members)-1, w.member.roster.Number, nil
+		need, oldest, sample = len(po.member.roster.Members)-1, po.member.roster.Number, nil
 	}
-	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) && (all || !w.member.roster.Excused(id)) }
+	confirms := func(id wire.NodeID) bool { return oldest <= po.showed(id) && (all || !po.member.roster.Excused(id)) }
 	sampled := 0
 	for _, id := range sample {
 		if confirms(id) {
@@ -76,8 +79,8 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 	if sampled >= sampleNeeds {
 		return 0, oldest
 	}
-	for i := 0; i < len(w.member.roster.Members) && need > 0; i++ {
-		if confirms(w.member.roster.Members[i].ID) {
+	for i := 0; i < len(po.member.roster.Members) && need > 0; i++ {
+		if confirms(po.member.roster.Members[i].ID) {
 			need--
 		}
 	}
@@ -85,34 +88,34 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 }
 
 // seekConfirmers polls members that have yet to confirm the roster. If there is a sample, it dials only the sample's
-// members, since other handshakes would delay theirs.
-func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
-	known := w.showed
-	if !w.panel.canvassing() {
-		known = w.sparingExcused(known)
+// members, since other handshakes would delay theirs. Since is when the check began.
+func (po *poller) seekConfirmers(now clock.Instant, need int, oldest uint64, since time.Duration) {
+	known := po.showed
+	if !po.panel.canvassing() {
+		known = po.sparingExcused(known)
 	}
-	if w.sample == nil || w.panel.canvassing() {
-		w.poll(now, known, oldest, max(need, pollDials), pollDials)
+	if po.sample == nil || po.panel.canvassing() {
+		po.poll(now, known, oldest, max(need, pollDials), pollDials)
 		return
 	}
-	if now.Mono >= w.nextPoll {
-		for _, id := range w.sample {
-			if w.showed(id) < oldest {
-				w.question(id)
+	if now.Mono >= po.nextPoll {
+		for _, id := range po.sample {
+			if po.showed(id) < oldest {
+				po.question(id)
 			}
 		}
 	}
-	if now.Mono < w.checkingSince+sampleWait {
+	if now.Mono < since+sampleWait {
 		need = 0
 	}
-	w.poll(now, known, oldest, need, 0)
+	po.poll(now, known, oldest, need, 0)
 }
 
 // sparingExcused keeps a poll from the members whose answers would not count.
-func (w *Witness) sparingExcused(known func(wire.NodeID) uint64) func(wire.NodeID) uint64 {
+func (po *poller) sparingExcused(known func(wire.NodeID) uint64) func(wire.NodeID) uint64 {
 	return func(id wire.NodeID) uint64 {
-		if w.member.roster.Excused(id) {
-			return w.member.roster.Number
+		if po.member.roster.Excused(id) {
+			return po.member.roster.Number
 		}
 		return known(id)
 	}

@@ -19,7 +19,8 @@ func (w *Witness) restart(now clock.Instant) {
 		w.pledges.begin(first)
 		w.recheck(now)
 	}
-	w.successors, w.sample = nil, drawSample(w.member.roster, w.cfg.Self)
+	w.chooser.forget()
+	w.poller.redraw()
 	w.panel.meet(now)
 }
 

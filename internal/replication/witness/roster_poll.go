@@ -21,7 +21,15 @@ const (
 )
 
 // poller finds out which roster each member stores. Manifests tell that too, but a recovering member signs none.
+// It asks only when its caller needs an answer, and its caller hands it the echoes.
 type poller struct {
+	cfg     *Config
+	alarm   *alarm
+	member  *membership
+	pledges *pledgeChain
+	panel   *panel
+	asker   uint64 // names this process in tells
+
 	rosters     []echoedRoster // by ID
 	sample      []wire.NodeID  // see drawSample
 	calling     bool           // see callRoll
@@ -41,39 +49,39 @@ type echoedRoster struct {
 	heardAt, changedAt time.Duration
 }
 
-func (p *poller) shows(id wire.NodeID) echoedRoster {
-	if int(id) >= len(p.rosters) {
+func (po *poller) shows(id wire.NodeID) echoedRoster {
+	if int(id) >= len(po.rosters) {
 		return echoedRoster{}
 	}
-	return p.rosters[id]
+	return po.rosters[id]
 }
 
 // showed returns the number of the latest roster that a member has echoed, or 0 if that is later than this node's or
 // across a fork.
-func (w *Witness) showed(id wire.NodeID) uint64 { return w.member.roster.Shared(w.shows(id).version) }
+func (po *poller) showed(id wire.NodeID) uint64 { return po.member.roster.Shared(po.shows(id).version) }
 
 // attested is showed for a process that is known to be the member's only one. Another could go on confirming an
 // earlier roster.
-func (w *Witness) attested(id wire.NodeID) uint64 {
-	if !w.shows(id).sure {
+func (po *poller) attested(id wire.NodeID) uint64 {
+	if !po.shows(id).sure {
 		return 0
 	}
-	return w.showed(id)
+	return po.showed(id)
 }
 
 // noteRoster records the roster that a member has echoed, if it is later than the one recorded. A recorded roster that
 // this node does not have is always replaced, since new stewards can drop it.
-func (w *Witness) noteRoster(now clock.Instant, id wire.NodeID, m *message) {
-	w.rosters = append(w.rosters, make([]echoedRoster, max(int(id)+1-len(w.rosters), 0))...)
-	e := &w.rosters[id]
+func (po *poller) noteRoster(now clock.Instant, id wire.NodeID, m *message) {
+	po.rosters = append(po.rosters, make([]echoedRoster, max(int(id)+1-len(po.rosters), 0))...)
+	e := &po.rosters[id]
 	old := *e
-	if m.roster > e.version || m.roster == e.version && !m.unsure || !w.member.roster.Includes(e.version) {
+	if m.roster > e.version || m.roster == e.version && !m.unsure || !po.member.roster.Includes(e.version) {
 		e.version, e.sure = m.roster, !m.unsure
 	}
 	if !m.unsure && !m.beside {
 		e.everywhere = m.roster
 	}
-	if e.asked = w.member.roster.Version(); *e != old {
+	if e.asked = po.member.roster.Version(); *e != old {
 		e.changedAt = now.Mono
 	}
 	e.heardAt = now.Mono
@@ -81,44 +89,54 @@ func (w *Witness) noteRoster(now clock.Instant, id wire.NodeID, m *message) {
 
 // poll asks up to count of the members for which known gives a roster before oldest, and
 // up to dials of those whose link is not up. Their echoes also bring whatever stamps they hold.
-func (w *Witness) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest uint64, count, dials int) {
-	if now.Mono >= w.nextPoll {
-		w.nextPoll = now.Mono + pollEvery
-		members := w.member.roster.Members
+func (po *poller) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest uint64, count, dials int) {
+	if now.Mono >= po.nextPoll {
+		po.nextPoll = now.Mono + pollEvery
+		members := po.member.roster.Members
 		for left := len(members); left > 0 && count > 0; left-- {
-			w.lastPoll = (w.lastPoll + 1) % len(members)
-			id := members[(int(w.cfg.Self)+len(members)-w.lastPoll)%len(members)].ID
-			if id == w.cfg.Self || known(id) >= oldest || w.rests(now, id) {
+			po.lastPoll = (po.lastPoll + 1) % len(members)
+			id := members[(int(po.cfg.Self)+len(members)-po.lastPoll)%len(members)].ID
+			if id == po.cfg.Self || known(id) >= oldest || po.rests(now, id) {
 				continue
 			}
-			if w.panel.contact(id) == nil {
-				if w.cfg.Net.Path(id.FirstMachine()).State != wire.Up {
+			if po.panel.contact(id) == nil {
+				if po.cfg.Net.Path(id.FirstMachine()).State != wire.Up {
 					if dials--; dials < 0 {
 						continue
 					}
 				}
 				count--
 			}
-			w.question(id)
+			po.question(id)
 		}
 	}
-	w.alarm.dueBy(w.nextPoll)
+	po.alarm.dueBy(po.nextPoll)
 }
 
 // rests reports whether a member is to be left alone for now. One that keeps giving the same answer is asked again after half
 // as long as it has done so, and after restMost at the latest.
-func (w *Witness) rests(now clock.Instant, id wire.NodeID) bool {
-	e := w.shows(id)
-	return e.asked == w.member.roster.Version() && now.Mono < e.heardAt+min((e.heardAt-e.changedAt)/2, restMost)
+func (po *poller) rests(now clock.Instant, id wire.NodeID) bool {
+	e := po.shows(id)
+	return e.asked == po.member.roster.Version() && now.Mono < e.heardAt+min((e.heardAt-e.changedAt)/2, restMost)
 }
 
 // question asks a member for an echo. If the member is one of this node's witnesses, the next tell does the asking.
-func (w *Witness) question(id wire.NodeID) {
-	if c := w.panel.contact(id); c != nil {
-		c.poked = true
+func (po *poller) question(id wire.NodeID) {
+	if c := po.panel.contact(id); c != nil {
+		c.ask()
 		return
 	}
-	w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, (&message{kind: tell, asker: w.wards.nonce}).encode())
+	po.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, (&message{kind: tell, asker: po.asker}).encode())
+}
+
+// questionAll asks some members, if a poll is due.
+func (po *poller) questionAll(now clock.Instant, ids []wire.NodeID) {
+	if now.Mono >= po.nextPoll {
+		po.nextPoll = now.Mono + pollEvery
+		for _, id := range ids {
+			po.question(id)
+		}
+	}
 }
 
 // stored reports whether so many members store roster n or a later one that no earlier roster can pass for current, to
@@ -126,50 +144,50 @@ func (w *Witness) question(id wire.NodeID) {
 //
 // A member publishes a pledge only after it has established the same for the roster that admitted it. So rosters before
 // that one, whose members may be mostly gone, are not counted again.
-func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
-	first := roster.NumberOf(w.state.Settled)
-	w.cfg.View.Read(func(v *view.State) {
-		for i := range w.member.roster.Members {
-			m := &w.member.roster.Members[i]
+func (po *poller) stored(now clock.Instant, n uint64) (stored bool) {
+	first := po.pledges.lastSettled()
+	po.cfg.View.Read(func(v *view.State) {
+		for i := range po.member.roster.Members {
+			m := &po.member.roster.Members[i]
 			if held := v.Entry(m.ID).Manifest; held != nil && held.Standing.Own != nil {
 				first = max(first, m.Admitted)
 			}
 		}
-		stored = w.member.roster.Supersedes(first, n, func(m *roster.Member) uint64 { return w.stores(v, m) })
+		stored = po.member.roster.Supersedes(first, n, func(m *roster.Member) uint64 { return po.stores(v, m) })
 	})
 	if !stored {
-		w.poll(now, w.attested, w.member.roster.Number, pollDials, pollDials)
+		po.poll(now, po.attested, po.member.roster.Number, pollDials, pollDials)
 	}
 	return stored
 }
 
 // stores returns the highest roster that a member is known to store.
-func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
-	if m.ID == w.cfg.Self {
-		return w.member.roster.Number
+func (po *poller) stores(v *view.State, m *roster.Member) uint64 {
+	if m.ID == po.cfg.Self {
+		return po.member.roster.Number
 	}
-	return max(w.member.roster.Shared(v.Entry(m.ID).Stored), w.attested(m.ID), m.Admitted)
+	return max(po.member.roster.Shared(v.Entry(m.ID).Stored), po.attested(m.ID), m.Admitted)
 }
 
 // announced reports whether every member stores the roster that admits this node, or announceWait has passed since the
 // first call, after which the others doubt their own. Only then may the node write: a member that takes an earlier
 // roster for current would call a search complete without this node's records. It takes an echo, since a manifest does
 // not tell whether the original of a cloned member is still answering.
-func (w *Witness) announced(now clock.Instant) bool {
-	admitted, count := w.member.self().Admitted, pollDials
-	if w.announcedAt == 0 { // all that are linked are asked at once, and then a few at a time
-		w.announcedAt, w.nextPoll, count = now.Mono+announceWait, now.Mono, len(w.member.roster.Members)
+func (po *poller) announced(now clock.Instant) bool {
+	admitted, count := po.member.self().Admitted, pollDials
+	if po.announcedAt == 0 { // all that are linked are asked at once, and then a few at a time
+		po.announcedAt, po.nextPoll, count = now.Mono+announceWait, now.Mono, len(po.member.roster.Members)
 	}
-	if w.pledges.settled(admitted) || now.Mono >= w.announcedAt {
+	if po.pledges.settled(admitted) || now.Mono >= po.announcedAt {
 		return true
 	}
 	stores := func(id wire.NodeID) uint64 {
-		m, _ := w.member.roster.ByID(id)
-		return max(w.member.roster.Shared(w.shows(id).everywhere), m.Admitted)
+		m, _ := po.member.roster.ByID(id)
+		return max(po.member.roster.Shared(po.shows(id).everywhere), m.Admitted)
 	}
-	lagging := slices.ContainsFunc(w.member.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
+	lagging := slices.ContainsFunc(po.member.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
 	if lagging {
-		w.poll(now, stores, admitted, count, pollDials)
+		po.poll(now, stores, admitted, count, pollDials)
 	}
 	return !lagging
 }

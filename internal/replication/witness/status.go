@@ -116,7 +116,7 @@ func (w *Witness) showStanding() {
 	if w.wards.change {
 		next.Held, next.Absences, w.wards.change = w.wards.held(), w.wards.absences(), false
 	}
-	next.Own, next.Site, next.Region = w.pledges.published(), w.placer.Site(), w.placer.Region
+	next.Own, next.Site, next.Region = w.pledges.published(), w.chooser.placer.Site(), w.chooser.placer.Region
 	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || next.Region != w.shown.standing.Region ||
 		!slices.Equal(next.Held, w.shown.standing.Held) || !next.Absences.Equal(w.shown.standing.Absences) {
 		w.cfg.Courier.SetStanding(next)

@@ -323,7 +323,7 @@ func TestOldWitnessesVouchUntilTheyHoldTheNextPledge(t *testing.T) {
 			}
 		}
 	}
-	n.drops, n.successors = IsAppend, new(before.Witnesses[1:])
+	n.drops, n.chooser.successors = IsAppend, new(before.Witnesses[1:])
 	net.run(time.Second)
 	if vouches(before.Number); n.state.Own.p != before || n.standing.Own.Number != before.Number+1 {
 		t.Fatalf("while no addendum arrives, pledge %d is committed and %d is shown", n.state.Own.p.Number, n.standing.Own.Number)

@@ -127,6 +127,8 @@ type Witness struct {
 	pledges pledgeChain
 	mirrors mirrorNames
 	panel   panel
+	poller  poller
+	chooser chooser
 }
 
 // newWitness gives each part the others that it reads. None has the Witness itself.
@@ -136,6 +138,9 @@ func newWitness(cfg Config) *Witness {
 	w.pledges = pledgeChain{cfg: &w.cfg, member: &w.member, signer: w.signer, state: &w.state}
 	w.mirrors = mirrorNames{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, state: &w.state}
 	w.panel = panel{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, claim: &w.claim}
+	asker := cfg.Register.Process()
+	w.poller = poller{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, panel: &w.panel, asker: asker}
+	w.chooser = chooser{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, panel: &w.panel, question: w.poller.question}
 	return w
 }
 
@@ -183,7 +188,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 func (w *Witness) openWards(now clock.Instant) error {
 	node := wardsNode{
 		members: w.member.members, voice: w.voice, originalVotedUntil: w.originalVotedUntil, outrunsOriginalsWrites: w.outrunsOriginalsWrites,
-		sawAllOf: w.sawAllOf, knowsAllAdmissions: w.knowsAllAdmissions, heardTell: w.panel.heardTell, stored: w.stored,
+		sawAllOf: w.sawAllOf, knowsAllAdmissions: w.knowsAllAdmissions, heardTell: w.panel.heardTell, stored: w.poller.stored,
 	}
 	w.wards = Wards{cfg: &w.cfg, node: node, signer: w.signer, counts: &w.counts, state: &w.state.state, mark: w.mark, notes: &w.notes}
 	whole, err := w.wards.open(now)
@@ -226,7 +231,8 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	if watching {
 		w.watch(now)
 	}
-	w.mover.step(w, now)
+	w.chooser.stepMove(now, w.phase, w.wards.notice.given())
+	w.wards.setGeneral(w.chooser.mover.general())
 	w.stepPledge(now)
 	w.mirrors.stepDrop(now, w.phase, w.logged.Dismissed, w.shown.standing.Own)
 	w.stepOutdating(now)
@@ -316,7 +322,7 @@ func (w *Witness) Finish(now clock.Instant) (judged, needed bool) {
 	defer w.mu.Unlock()
 	w.nextWatch = now.Mono
 	serves := w.Status().Answers && w.hasLease(now)
-	return serves && w.pledges.own().Kind.KeepsToManifest(), serves && (w.wards.giveNotice(now) || w.mover.moving(now))
+	return serves && w.pledges.own().Kind.KeepsToManifest(), serves && (w.wards.giveNotice(now) || w.chooser.mover.moving(now))
 }
 
 // Claimed reports whether this process may have told a witness that it speaks for the node's key.

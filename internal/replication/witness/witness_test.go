@@ -263,7 +263,7 @@ func TestFullDiskHoldsBackThePledge(t *testing.T) {
 		}
 		return syscall.ENOSPC
 	})
-	n.successors = new(n.state.Own.p.Witnesses[1:])
+	n.chooser.successors = new(n.state.Own.p.Witnesses[1:])
 	net.run(time.Second)
 	for range 3 {
 		if err := n.write(net.now, "far", 50, 50); err == nil {
@@ -336,9 +336,9 @@ func TestInALargeAllianceASampleStandsForHalfOfTheMembers(t *testing.T) {
 	confirmedBy := func(ids []wire.NodeID) bool {
 		n.open()
 		for _, id := range ids {
-			n.noteRoster(clock.Instant{}, id, &message{roster: net.alliance.Roster.Version()})
+			n.poller.noteRoster(clock.Instant{}, id, &message{roster: net.alliance.Roster.Version()})
 		}
-		need, _ := n.unconfirmed()
+		need, _ := n.poller.unconfirmed(n.resumes())
 		return need == 0
 	}
 	sample, mutual := drawSample(net.alliance.Roster, 0), 0
@@ -430,9 +430,9 @@ func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
 
 func TestAMemberThatDropsALongerRosterConfirmsTheNodes(t *testing.T) {
 	n := newNet(t, 3).nodes[0]
-	n.noteRoster(clock.Instant{}, 1, &message{roster: 5<<32 | 7})
-	if n.noteRoster(clock.Instant{}, 1, &message{roster: n.member.roster.Version()}); n.showed(1) != n.member.roster.Number {
-		t.Errorf("it is taken to show roster %d", n.showed(1))
+	n.poller.noteRoster(clock.Instant{}, 1, &message{roster: 5<<32 | 7})
+	if n.poller.noteRoster(clock.Instant{}, 1, &message{roster: n.member.roster.Version()}); n.poller.showed(1) != n.member.roster.Number {
+		t.Errorf("it is taken to show roster %d", n.poller.showed(1))
 	}
 }
 
