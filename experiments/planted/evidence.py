@@ -16,6 +16,6 @@ FAULTS = [
     Fault("A header settles a missed change of stewards", "replication/witness/check_echo.go", " && !w.missedStewards() {", " {"),
     Fault("accept-loss covers processes that started after it", "replication/witness/home_accept.go", " && startTick(s.Major, s.Tag) <= w.tick", ""),
     Fault("A card that says unused counts as empty", "node/steward/card.go", 'Used: c.Alliance == ""', "Used: !c.Unused", CARDS),
-    Fault("A bound node starts in another alliance", "replication/witness/newcomer.go", "case roster.AllianceID(alliance) != w.member.roster.AllianceID():", "case alliance == nil:", BINDING),
-    Fault("A bound node takes in data", "replication/witness/newcomer.go", "case w.cfg.Store.Seq() > 0 &&", "case false &&", BINDING),
+    Fault("A bound node starts in another alliance", "replication/witness/newcomer.go", "case roster.AllianceID(alliance) != member.roster.AllianceID():", "case alliance == nil:", BINDING),
+    Fault("A bound node takes in data", "replication/witness/newcomer.go", "case b.cfg.Store.Seq() > 0 &&", "case false &&", BINDING),
 ]

@@ -33,7 +33,7 @@ func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 
 // recheck starts the check again, unless the phase is lost or fenced.
 func (w *Witness) recheck(now clock.Instant) {
-	w.resumer.from = nil
+	w.resumer.giveUp()
 	if w.phase <= checked {
 		w.phase, w.checkingSince, w.stragglersBy, w.vouched = checking, now.Mono, 0, false
 		w.pledges.withdrawHeader()
@@ -139,11 +139,12 @@ func (w *Witness) check(now clock.Instant) {
 func (w *Witness) pass(now clock.Instant) {
 	w.endResume()
 	w.noteBlindPass(now)
-	if w.ranSince == 0 && !w.vouched && !w.takingOver && len(w.member.roster.Members) > 1 {
+	if w.ranSince == 0 && !w.vouched && !w.succession.takingOver && len(w.member.roster.Members) > 1 {
 		w.ranSince = w.member.roster.Number
 	}
 	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
-	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.member.roster.Members) > 1, w.vouched
+	w.vettedByOthers = w.vettedByOthers || len(w.member.roster.Members) > 1
+	w.lessee.begin(w.vouched)
 	w.passed, w.place, w.rival, w.forgotNewest, w.leftCharter = w.incarnation, uint64(w.cfg.Place), false, false, false
 }
 

@@ -48,7 +48,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	w.widenAcceptance(now, m)
 	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
 	if w.endsResume(rival) {
-		w.resumer.from = nil
+		w.resumer.giveUp()
 	}
 	c := w.panel.contact(from)
 	if m.asker == w.wards.nonce {
@@ -62,7 +62,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	w.Home.meet(now, rival)
 	if c != nil && w.mayHideLease(rival) {
-		w.takingOver, w.takeoverEnds = true, 0
+		w.succession.restart()
 	}
 	if c != nil && w.mayStillRun(rival) {
 		w.rival, w.lastRival = true, max(w.lastRival, rival.Major)

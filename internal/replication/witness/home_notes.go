@@ -110,7 +110,7 @@ func removeFiles(home vfs.FS, names ...string) error {
 // saveNotes comes before a witness takes this process's claim, or the mark its Place, after which a restart would see nothing to wait for.
 func (w *Witness) saveNotes() error {
 	return w.notes.update(w.cfg.Home, func(n *notes) {
-		if n.Takeover = w.takeover(); w.owesNote() {
+		if n.Takeover = w.succession.takeover(); w.owesNote() {
 			n.Roster = w.member.roster.Version()
 		}
 		w.noteCharter(n)

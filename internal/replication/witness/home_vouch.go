@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
@@ -33,23 +34,48 @@ func vouch(home vfs.FS, more string) error {
 	return vfs.WriteFile(home, vouchFile, append(strconv.AppendUint(nil, v.incarnation, 10), more...))
 }
 
+// vouchWatch is a running node's watch on vouchFile.
+type vouchWatch struct {
+	home   vfs.FS
+	sought *clock.Instant // when it last looked, or nil
+}
+
+// look is take, at most once in pollEvery. The word is true only of its moment, so it does not count
+// if the last look was longer ago than a lease: a successor may have taken over since it was given.
+func (vw *vouchWatch) look(now clock.Instant, incarnation uint64) (vouched, ended bool) {
+	last := vw.sought
+	if last != nil && now.Mono < vw.next() {
+		return false, false
+	}
+	vw.sought = new(now)
+	vouched, ended = vw.take(incarnation)
+	return vouched && (last == nil || leased(now, last)), ended
+}
+
+// next returns when another look is due, after the first.
+func (vw *vouchWatch) next() time.Duration { return vw.sought.Mono + pollEvery }
+
+// take reports whether the operator has vouched for an incarnation, and uses that up.
+func (vw *vouchWatch) take(own uint64) (vouched, ended bool) {
+	text, err := vfs.ReadFile(vw.home, vouchFile)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && vw.home.Remove(vouchFile) != nil {
+		return false, false
+	}
+	incarnation, ended := strings.CutSuffix(string(text), endedWord)
+	return incarnation == strconv.FormatUint(own, 10), ended
+}
+
 // pollVouch is lookForVouch, and has Tick called again when the next look is due.
 func (w *Witness) pollVouch(now clock.Instant) bool {
 	vouched := w.lookForVouch(now)
-	w.alarm.dueBy(w.soughtVouch.Mono + pollEvery)
+	w.alarm.dueBy(w.vouchWatch.next())
 	return vouched
 }
 
-// lookForVouch is takeVouch, at most once in pollEvery. The word is true only of its moment, so it does not count
-// if the last look was longer ago than a lease: a successor may have taken over since it was given.
+// lookForVouch reports whether the operator has just vouched, and tells the home lease and the register.
 func (w *Witness) lookForVouch(now clock.Instant) bool {
-	last := w.soughtVouch
-	if last != nil && now.Mono < last.Mono+pollEvery {
-		return false
-	}
-	w.soughtVouch = new(now)
-	vouched, ended := w.takeVouch()
-	if vouched = vouched && (last == nil || leased(now, last)); vouched && ended {
+	vouched, ended := w.vouchWatch.look(now, w.incarnation)
+	if vouched && ended {
 		w.Home.forgive(w.incarnation)
 	} else if vouched {
 		w.Home.ended = false
@@ -58,14 +84,4 @@ func (w *Witness) lookForVouch(now clock.Instant) bool {
 		w.cfg.Register.Vouch()
 	}
 	return vouched
-}
-
-// takeVouch reports whether the operator has vouched for this check, and uses that up.
-func (w *Witness) takeVouch() (vouched, ended bool) {
-	text, err := vfs.ReadFile(w.cfg.Home, vouchFile)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && w.cfg.Home.Remove(vouchFile) != nil {
-		return false, false
-	}
-	incarnation, ended := strings.CutSuffix(string(text), endedWord)
-	return incarnation == strconv.FormatUint(w.incarnation, 10), ended
 }

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/pledge"
-	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/rules"
 )
 
@@ -29,148 +28,80 @@ var (
 		"Check that they are up, and the peer port both ways")
 )
 
-// lessee is the owner's state of its own lease, and of its wait for a predecessor's.
+// lessee holds the process's own lease: it works out from the panel's echoes when that began, and asks for renewals.
+// Only hasLease may be called without Witness.mu.
 type lessee struct {
-	successor
+	cfg     *Config
+	alarm   *alarm
+	pledges *pledgeChain
+	panel   *panel
+	asker   uint64 // names this process in tells
+
+	leasedFrom atomic.Pointer[clock.Instant] // when the lease began, or nil if the node needs none
 	// leaseWaived is set from when the operator vouches until the witnesses give a lease.
 	leaseWaived bool
-	lapsed      bool // the node had passed its check, and had no lease, at the last message that it heard
-	renewing    int  // how many witnesses are to be asked at the end of this Tick
+	renewing    int // how many witnesses are to be asked at the end of this Tick
 	nextRenewal time.Duration
-	// takingOver is set while a predecessor may still be answering.
-	takingOver bool
-	// shutOut says that so many witnesses hold this process's claim that the predecessor gets no new lease.
-	shutOut bool
-	// hadLease says that the predecessor may have had a lease, whatever this process's settings are.
-	hadLease     bool
-	remembered   uint64        // the last incarnation that the mark knew at this start
-	takeoverEnds time.Duration // zero until the check has passed
 }
 
-// Reads returns nil if the node may read its own records now, and otherwise says why not.
-func (w *Witness) Reads(now clock.Instant) error {
-	switch status := w.status.Load(); {
-	case !status.Answers:
-		return errors.New(status.Problem)
-	case w.Leased(now):
-		return nil
-	case status.Paired && w.mirrorCanLead(): // vouch gives its register no lease
-		return fmt.Errorf("%w. If they are gone for good, a steward can remove them", errNoLease)
-	}
-	return fmt.Errorf("%w. If you know that no copy is running, `tidewater vouch --dir NODE_DIR` lets it answer until they are back", errNoLease)
-}
-
-func (w *Witness) mirrorCanLead() bool {
-	own, _ := w.Pledges()
-	return register.SecondCanLead(len(own.Witnesses))
-}
-
-// Leased reports whether the node has its lease, or needs none.
-func (w *Witness) Leased(now clock.Instant) bool {
-	if w.hasLease(now) {
-		return true
-	}
-	w.cfg.Wake() // a pause or a step of the clock may have made the renewal due
-	return false
-}
-
-func (w *Witness) hasLease(now clock.Instant) bool {
-	from := w.leasedFrom.Load()
-	return from == nil || leased(now, from) || leased(now, &w.cfg.Register.Status().Proven)
+func (le *lessee) hasLease(now clock.Instant) bool {
+	from := le.leasedFrom.Load()
+	return from == nil || leased(now, from) || leased(now, &le.cfg.Register.Status().Proven)
 }
 
 func leased(now clock.Instant, from *clock.Instant) bool {
 	return *from != (clock.Instant{}) && now.Age(*from) < rules.KeyLease-rules.LeaseMargin
 }
 
-func (w *Witness) openLessee() {
-	w.hadLease = w.notes.Takeover == leaseOwed || w.witnessed || w.pledges.own().Kind == pledge.Manifest
-	w.takingOver = w.notes.Takeover != noTakeover || !w.cfg.Place.sawEnd(w.place)
-	w.remembered = w.mark.incarnation
-	w.openOverlap()
-}
+// begin follows a check, which has passed on the operator's word or not.
+func (le *lessee) begin(vouched bool) { le.leaseWaived = vouched }
 
-// takeover returns what the notes are to say of the wait.
-func (l *lessee) takeover() takeover {
-	switch {
-	case !l.takingOver:
-		return noTakeover
-	case l.hadLease:
-		return leaseOwed
-	}
-	return maybeLeased
-}
-
-// mayHideLease reports whether a claim shows, during the check, that an earlier process may still have its lease. That is so if
-// the one that made it was not seen to end. It is also so if this folder has forgotten that one, which may have been waiting out another's.
-func (w *Witness) mayHideLease(s stamp) bool {
-	return w.phase == checking && w.isStranger(s) && (!w.cfg.Place.sawEnd(s.Minor) || s.Major > w.remembered)
-}
-
-// stepLease renews the node's lease, and ends the wait for a predecessor's.
-func (w *Witness) stepLease(now clock.Instant) {
-	if w.stepOverlap(now); w.phase != checked {
-		return
-	}
-	witnessed := len(w.pledges.witnessing()) > 0
-	if w.takingOver && (w.takeoverEnds == 0 || !w.shutOut) {
-		w.shutOut = w.vouched || w.panel.shutsOut()
-		w.takeoverEnds, w.hadLease = now.Mono+rules.TakeoverWait, witnessed || w.hadLease && len(w.panel.contacts) > 0
-	}
-	if w.takingOver = w.takingOver && w.hadLease && now.Mono < w.takeoverEnds; w.takingOver {
-		w.alarm.dueBy(w.takeoverEnds)
-	} else {
-		w.takeoverEnds = 0
-	}
-
-	for _, c := range w.panel.contacts {
-		if w.paired() && c.claimed {
-			c.leasedAt = *later(&c.leasedAt, new(w.cfg.Courier.HeldAt(c.id, w.claim.name())))
-		}
-	}
-	vouched := w.lookForVouch(now) // one that is not needed is used up
-	from, needed := w.leaseBegan(now)
+// renew publishes the latest lease, and reports whether a renewal is overdue. Vouched says that the operator has just waived it.
+func (le *lessee) renew(now clock.Instant, vouched bool) (overdue bool) {
+	witnessed := len(le.pledges.witnessing()) > 0
+	from, needed := le.leaseBegan(now)
 	if !witnessed || needed == 0 {
-		w.leasedFrom.Store(nil)
-		return
+		le.leasedFrom.Store(nil)
+		return false
 	}
-	if proven := w.cfg.Register.Status().Proven; leased(now, &proven) && now.Age(proven) < now.Age(from) {
+	if proven := le.cfg.Register.Status().Proven; leased(now, &proven) && now.Age(proven) < now.Age(from) {
 		from = proven // so a node that writes sends no renewals
 	}
 	left := ownLeaseRenew - now.Age(from)
-	if w.leaseWaived = (w.leaseWaived || vouched) && !leased(now, &from); w.leaseWaived {
-		w.leasedFrom.Store(nil)
+	if le.leaseWaived = (le.leaseWaived || vouched) && !leased(now, &from); le.leaseWaived {
+		le.leasedFrom.Store(nil)
 	} else {
-		w.leasedFrom.Store(&from)
+		le.leasedFrom.Store(&from)
 	}
 	if left > 0 {
-		w.alarm.dueBy(now.Mono + left)
-		return
+		le.alarm.dueBy(now.Mono + left)
+		return false
 	}
-	if now.Mono >= w.nextRenewal {
-		if w.nextRenewal, w.renewing = now.Mono+retryMost, needed; left <= -retryMost/2 {
-			w.renewing = len(w.panel.contacts)
+	if now.Mono >= le.nextRenewal {
+		if le.nextRenewal, le.renewing = now.Mono+retryMost, needed; left <= -retryMost/2 {
+			le.renewing = len(le.panel.contacts)
 		}
 	}
-	w.alarm.dueBy(min(w.nextRenewal, w.soughtVouch.Mono+pollEvery))
+	le.alarm.dueBy(le.nextRenewal)
+	return true
 }
 
 // sendRenewals asks witnesses which claim they hold: at first only as many as the lease needs. The tell has no stamp, so none
 // takes it for a sign that this node can be searched.
-func (w *Witness) sendRenewals(now clock.Instant) {
-	if w.renewing == 0 {
+func (le *lessee) sendRenewals(now clock.Instant, paired bool) {
+	if le.renewing == 0 {
 		return
 	}
-	poll := (&message{kind: tell, asker: w.wards.nonce, sent: now.Mono}).encode()
-	asked := w.panel.contacts
-	if w.renewing < len(asked) { // they take turns
-		asked = slices.DeleteFunc(slices.Clone(asked), func(c *contact) bool { return w.cfg.Net.Path(c.id.FirstMachine()).State == wire.Down })
+	poll := (&message{kind: tell, asker: le.asker, sent: now.Mono}).encode()
+	asked := le.panel.contacts
+	if le.renewing < len(asked) { // they take turns
+		asked = slices.DeleteFunc(slices.Clone(asked), func(c *contact) bool { return le.cfg.Net.Path(c.id.FirstMachine()).State == wire.Down })
 		slices.SortStableFunc(asked, func(a, b *contact) int { return cmp.Compare(a.leasedAt.Mono, b.leasedAt.Mono) })
 	}
-	asked, w.renewing = asked[:min(w.renewing, len(asked))], 0
+	asked, le.renewing = asked[:min(le.renewing, len(asked))], 0
 	for _, c := range asked {
-		if !w.paired() || w.cfg.Courier.HeldAt(c.id, w.claim.name()) == (clock.Instant{}) { // the register asks the others
-			w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, poll)
+		if !paired || le.panel.heldInRegister(c) == (clock.Instant{}) { // the register asks the others
+			le.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, poll)
 		}
 	}
 }
@@ -179,14 +110,14 @@ func (w *Witness) sendRenewals(now clock.Instant) {
 //
 // While a pledge is pending the lease must come from both sets, since a copy of this folder may have committed it, and then shuts
 // out only the new one. No copy knew of that pledge before it was proposed, so its proposer has the new set's lease from that moment.
-func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int) {
-	from, needed = w.leaseAmong(now, w.pledges.own().Witnesses)
-	if w.pledges.pending() == nil {
+func (le *lessee) leaseBegan(now clock.Instant) (from clock.Instant, needed int) {
+	from, needed = le.leaseAmong(now, le.pledges.own().Witnesses)
+	if le.pledges.pending() == nil {
 		return from, needed
 	}
-	next, more := w.leaseAmong(now, w.pledges.pending().Witnesses)
-	if w.pledges.proposedAt != (clock.Instant{}) && now.Age(w.pledges.proposedAt) < now.Age(next) {
-		next = w.pledges.proposedAt
+	next, more := le.leaseAmong(now, le.pledges.pending().Witnesses)
+	if le.pledges.proposedAt != (clock.Instant{}) && now.Age(le.pledges.proposedAt) < now.Age(next) {
+		next = le.pledges.proposedAt
 	}
 	if more == 0 {
 		return from, needed
@@ -194,14 +125,14 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int)
 	if needed == 0 || now.Age(next) > now.Age(from) {
 		from = next
 	}
-	return from, len(w.panel.contacts)
+	return from, len(le.panel.contacts)
 }
 
 // leaseAmong is leaseBegan for one set of witnesses.
-func (w *Witness) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from clock.Instant, needed int) {
+func (le *lessee) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from clock.Instant, needed int) {
 	var ages []time.Duration
 	for _, id := range witnesses {
-		if c := w.panel.contact(id); c != nil && c.leasedAt == (clock.Instant{}) {
+		if c := le.panel.contact(id); c != nil && c.leasedAt == (clock.Instant{}) {
 			ages = append(ages, rules.KeyLease)
 		} else if c != nil {
 			ages = append(ages, now.Age(c.leasedAt))
@@ -211,7 +142,7 @@ func (w *Witness) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from c
 		return from, 0
 	}
 	slices.Sort(ages)
-	enough := min(max(rules.LeaseQuorum(len(witnesses))-w.panel.departed(witnesses), 1), len(ages))
+	enough := min(max(rules.LeaseQuorum(len(witnesses))-le.panel.departed(witnesses), 1), len(ages))
 	return now.Add(-ages[enough-1]), enough
 }
 

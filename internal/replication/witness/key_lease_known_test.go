@@ -18,6 +18,7 @@ func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
 	// A part points at the other parts of its node, so only what it has learnt is copied.
 	clone.pledges.header, clone.pledges.newest = original.pledges.header, original.pledges.newest
 	clone.poller.asker, clone.poller.rosters = original.poller.asker, original.poller.rosters
+	clone.lessee.asker, clone.succession.takingOver = original.lessee.asker, original.succession.takingOver
 	clone.panel.contacts = slices.Clone(original.panel.contacts)
 	for i, c := range clone.panel.contacts {
 		clone.panel.contacts[i] = new(*c)

@@ -24,7 +24,7 @@ func (w *Witness) holdsKey() bool {
 // hearPostponed, which spares its sender the wait for a retry.
 func (w *Witness) hear(now clock.Instant, in *received) {
 	k := &w.wards
-	w.lapsed = w.phase == checked && !w.hasLease(now)
+	w.lapsed = w.phase == checked && !w.lessee.hasLease(now)
 	switch v := w.voice(); {
 	case in.register != nil && in.register.Flags&register.Bare != 0:
 		if v == register.Votes {
@@ -52,7 +52,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		w.wards.hearPlea(now, in.sender, &in.message)
 	case in.kind == inquiry:
 		w.wards.hearInquiry(now.Mono, in.sender, &in.message)
-	case v == register.Votes && !w.outrunsOriginal(now, in):
+	case v == register.Votes && !w.succession.outrunsOriginal(now, in):
 		w.wards.hearTell(now, in.sender, &in.message)
 	default:
 		if v == register.Unsure && in.kind == tell {
@@ -67,13 +67,13 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 // hearPostponed handles the tells that came while the process was unsure, once it no longer is. It does the same for
 // appends that came too early, since the node could not list an owner that stopped before its next retry.
 func (w *Witness) hearPostponed(now clock.Instant) {
-	if early := w.wards.early; !w.overlaps(now) {
+	if early := w.wards.early; !w.succession.overlaps(now) {
 		w.wards.early = nil
 		for _, in := range early {
 			w.hear(now, &in)
 		}
-	} else if len(early) > 0 && w.overlapEnds != 0 {
-		w.alarm.dueBy(w.overlapEnds)
+	} else if len(early) > 0 && w.succession.overlapEnds != 0 {
+		w.alarm.dueBy(w.succession.overlapEnds)
 	}
 	if w.voice() == register.Unsure {
 		return
@@ -91,9 +91,9 @@ func (m *message) corrects(other *message) bool {
 
 // echoes returns what the node's echoes now say of itself to each ward.
 func (w *Witness) echoes(now clock.Instant) func(owner wire.NodeID) message {
-	current := w.Status().Answers && w.hasLease(now) && w.member.roster == w.cfg.Chain.Current()
+	current := w.Status().Answers && w.lessee.hasLease(now) && w.member.roster == w.cfg.Chain.Current()
 	return func(owner wire.NodeID) message {
-		m := message{roster: w.member.roster.Version(), current: current, beside: w.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.rechartered()}
+		m := message{roster: w.member.roster.Version(), current: current, beside: w.succession.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.rechartered()}
 		m.leaving = w.wards.notice.given()
 		if len(w.pledges.own().Witnesses) == pledge.MinWitnesses && w.panel.contact(owner) != nil {
 			m.extent = w.extent()

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,32 +23,38 @@ func Bind(home vfs.FS, alliance roster.AllianceID) error {
 	return vfs.WriteFile(home, bindingFile, []byte(alliance))
 }
 
-// openBinding returns an error if this start would break the node's binding.
-func (w *Witness) openBinding() error {
-	alliance, err := vfs.ReadFile(w.cfg.Home, bindingFile)
+// binding is a running node's knowledge of its bindingFile.
+type binding struct {
+	cfg   *Config
+	bound bool // the folder has that file
+}
+
+// open returns an error if this start would break the binding. Writer is as in the state.
+func (b *binding) open(member *membership, writer ed25519.PublicKey) error {
+	alliance, err := vfs.ReadFile(b.cfg.Home, bindingFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	switch w.bound = true; {
+	switch b.bound = true; {
 	case err != nil:
 		return err
-	case roster.AllianceID(alliance) != w.member.roster.AllianceID():
+	case roster.AllianceID(alliance) != member.roster.AllianceID():
 		return fmt.Errorf("this node was made to join the alliance %s, whose members may be counting it as empty, and its roster is of another. "+
 			"Copy in the right %s, or make a new node with `tidewater node init`", alliance, roster.FileName)
-	case w.cfg.Store.Seq() > 0 && !w.cfg.publicKey().Equal(w.state.Writer) && vouching.MayBeEmpty(w.member.self()):
+	case b.cfg.Store.Seq() > 0 && !b.cfg.publicKey().Equal(writer) && vouching.MayBeEmpty(member.self()):
 		return errors.New("this node was admitted as empty, and has been given data before its first start. " +
 			"Start it without that, and import the records. Or have a steward remove it, and admit a new node that has the data")
 	}
 	return nil
 }
 
-// endBinding releases a node that has passed a check, since a read quorum of its witnesses then know that it has started.
-func (w *Witness) endBinding() error {
-	if !w.bound || w.passed == 0 {
+// end releases a node that has passed a check, since a read quorum of its witnesses then know that it has started.
+func (b *binding) end(passed uint64) error {
+	if !b.bound || passed == 0 {
 		return nil
 	}
-	err := removeFiles(w.cfg.Home, bindingFile)
-	w.bound = err != nil
+	err := removeFiles(b.cfg.Home, bindingFile)
+	b.bound = err != nil
 	return err
 }
 

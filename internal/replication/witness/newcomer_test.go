@@ -14,13 +14,13 @@ func TestABindingRefusesAnotherAllianceAndAnotherNodesData(t *testing.T) {
 	net.join()
 	n := net.nodes[3]
 	must(t, Bind(n.home, rostertest.New(1, 2).Roster.AllianceID()))
-	if err := n.openBinding(); err == nil || !strings.Contains(err.Error(), "was made to join") {
+	if err := n.binding.open(&n.member, n.state.Writer); err == nil || !strings.Contains(err.Error(), "was made to join") {
 		t.Errorf("in another alliance: %v", err)
 	}
 	must(t, Bind(n.home, n.member.roster.AllianceID()))
-	must(t, n.openBinding())
+	must(t, n.binding.open(&n.member, n.state.Writer))
 	n.cfg.Store, n.state.Writer = net.nodes[0].cfg.Store, net.nodes[0].state.Writer
-	if err := n.openBinding(); err == nil || !strings.Contains(err.Error(), "admitted as empty") {
+	if err := n.binding.open(&n.member, n.state.Writer); err == nil || !strings.Contains(err.Error(), "admitted as empty") {
 		t.Errorf("with another node's data: %v", err)
 	}
 }

@@ -26,11 +26,12 @@ type owner struct {
 	crashed        uint64 // the incarnation that last passed in this folder, unless it stopped cleanly
 	renamedFrom    uint64 // the Place of that process, if the machine has only been renamed since
 	lastRival      uint64 // the highest incarnation that such a process has claimed
+	remembered     uint64 // the last incarnation that the mark knew at this start
+	lapsed         bool   // the node had passed its check, and had no lease, at the last message that it heard
 	sole           bool   // this process knows that no other has its key; see voice
 	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
 	wentBack       bool   // see Status.WentBack
 	leftCharter    bool   // see notes.LeftCharter
-	bound          bool   // the folder has a bindingFile
 	trustsUnbound  bool   // see vet
 	claim          stamp  // this process's
 
@@ -39,14 +40,12 @@ type owner struct {
 	// told is the last write that the mark or a witness is known to have been told of. withheld is the disk's last, while
 	// that is later and the mirror may lack it.
 	told, withheld uint64
-	vouched        bool           // the operator has waived this check; see Vouch
-	soughtVouch    *clock.Instant // when it last looked for the operator's word
-	wishedAt       time.Duration  // since when a pledge has been wanted that no write is waiting for, or 0
-	stragglersBy   time.Duration  // zero until a quorum has answered
+	vouched        bool          // the operator has waived this check; see Vouch
+	wishedAt       time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
+	stragglersBy   time.Duration // zero until a quorum has answered
 
 	nextWatch time.Duration
 
-	lessee
 	pairer
 }
 
@@ -90,7 +89,8 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if w.restart(now); w.rival && w.renamed() {
 		w.rival, w.renamedFrom = false, w.place
 	}
-	w.openLessee()
+	w.remembered = w.mark.incarnation
+	w.succession.open(w.notes.Takeover, w.witnessed, w.cfg.Place.sawEnd(w.place), w.state.Wards)
 	return w.mark.reserve(w.reservation)
 }
 

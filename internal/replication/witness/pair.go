@@ -136,7 +136,7 @@ func (w *Witness) mirrorIsAway() bool {
 // mayPair reports whether the next pledge may turn the register on.
 func (w *Witness) mayPair() bool {
 	witnesses := w.pledges.own().Witnesses
-	return w.suitsPair() && w.chooser.successors == nil && w.state.Dropped == 0 && !w.takingOver && w.Home.owed == 0 && w.Home.unheard == 0 && w.mirrorLevel() && w.cfg.MirrorPairs() &&
+	return w.suitsPair() && w.chooser.successors == nil && w.state.Dropped == 0 && !w.succession.takingOver && w.Home.owed == 0 && w.Home.unheard == 0 && w.mirrorLevel() && w.cfg.MirrorPairs() &&
 		len(witnesses) > 0 && w.panel.remaining(witnesses) == len(witnesses) && !slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 
@@ -192,7 +192,7 @@ func (w *Witness) instruct(now clock.Instant, governs, announced bool) {
 		}
 		t.own, t.pending, t.agreedTo, t.incarnation, t.leastSeq = w.pledges.own(), w.pledges.pending(), w.agreedTo, w.incarnation, w.leastSeq
 		t.governs, t.mayLead = w.phase != fenced && w.member.origin() > 0, w.phase == checked && announced
-		t.final, t.isFresh, t.sawEnd = w.wantsClosing(), w.pairing == fresh, !w.takingOver
+		t.final, t.isFresh, t.sawEnd = w.wantsClosing(), w.pairing == fresh, !w.succession.takingOver
 		if t.mayBegin = w.pledges.newestPledge().Paired && (t.pending == nil || t.pending == t.agreedTo || t.final); w.waives(0) {
 			t.givesUp, t.givenUp = w.upTo, w.entries
 		}

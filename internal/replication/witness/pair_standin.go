@@ -41,4 +41,6 @@ func (w *Witness) stepStandIn(now clock.Instant, status *Status) {
 
 // outwaitsStandIn reports whether this process may not begin a register yet. Its predecessor may have just paired, and then
 // answers and beats under its own lease, which is longer than any that a register waits for. A closed one is followed by that wait.
-func (w *Witness) outwaitsStandIn() bool { return w.takingOver && !w.logged.Open && !w.wantsClosing() }
+func (w *Witness) outwaitsStandIn() bool {
+	return w.succession.takingOver && !w.logged.Open && !w.wantsClosing()
+}

@@ -118,6 +118,20 @@ func (pn *panel) sendTells(now clock.Instant, waiting, resting bool, compose fun
 	}
 }
 
+// noteHeld takes for leases what the witnesses of a paired node have told its register.
+func (pn *panel) noteHeld() {
+	for _, c := range pn.contacts {
+		if c.claimed {
+			c.leasedAt = *later(&c.leasedAt, new(pn.heldInRegister(c)))
+		}
+	}
+}
+
+// heldInRegister returns when a witness last showed the register that it holds this process's claim, or zero.
+func (pn *panel) heldInRegister(c *contact) clock.Instant {
+	return pn.cfg.Courier.HeldAt(c.id, pn.claim.name())
+}
+
 // introduce tells the register of each echo since the last call, or with all of each witness's last.
 func (pn *panel) introduce(all bool) {
 	for _, c := range pn.contacts {

@@ -107,7 +107,7 @@ func (w *Witness) propose(now clock.Instant) {
 	pairs := mirror != 0 && w.mayPair()
 	switch {
 	case !w.pledges.trusted() || own.Paired || kind == pledge.Manifest && own.Kind != kind || w.mirrorLeases.wantsPledge(own):
-	case kind == own.Kind && mirror == own.Mirror && w.chooser.successors == nil && !pairs && !w.outdatesMirror():
+	case kind == own.Kind && mirror == own.Mirror && w.chooser.successors == nil && !pairs && !w.outdating.outdatesMirror():
 		w.wishedAt = 0
 		return
 	case !w.reachable(now):

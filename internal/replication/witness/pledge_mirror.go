@@ -127,5 +127,5 @@ func (w *Witness) dropAtReset() {
 func (w *Witness) judgeMirror(s *Status) {
 	own, inUse := pledge.NameOf(w.cfg.Mirror), w.mirrors.inUse()
 	s.MirrorNamed, s.MirrorDue = s.Paired || own != 0 && slices.Contains(inUse[:], own), w.pledges.mayName() && w.pledges.own().Mirror != own && (!w.mirrorLevel() || w.mayPair() || w.cannotPair())
-	s.ShowsAlone, s.Parting = w.showsAlone(s), w.outdating.parting
+	s.ShowsAlone, s.Parting = w.outdating.showsAlone(s), w.outdating.parting
 }

@@ -16,8 +16,12 @@ import (
 // write, and answer. So before a read shows the write, the node outdates the mirror: it makes a new pledge, and waits out the
 // leases under the old one. A mirror gets a pledge only after all earlier writes, and has no lease until then.
 
-// outdating is the owner's state of that.
+// outdating does that: it says when such a pledge is due, and up to which write reads may go once it is committed.
 type outdating struct {
+	alarm   *alarm
+	pledges *pledgeChain
+	mirrors *mirrorNames
+
 	wanted atomic.Uint64 // the last write that a read has waited for
 	// The pledge with this number was proposed after the write proposed. leasesEnd is zero until that pledge is committed.
 	pledge, proposed uint64
@@ -32,17 +36,25 @@ type outdating struct {
 
 // OutdateMirror says that a read is waiting for the write at seq, and that the mirror is away. Status.ShowsAlone then rises to it.
 func (w *Witness) OutdateMirror(seq uint64) {
-	if w.outdating.wanted.Swap(seq) != seq {
+	if w.outdating.want(seq) {
 		w.cfg.Wake()
 	}
+}
+
+// want reports whether a write is another than the last that a read waited for. It may be called without Witness.mu.
+func (o *outdating) want(seq uint64) bool { return o.wanted.Swap(seq) != seq }
+
+// begin follows the start of an era. Reported is the last write that no mirror lacks.
+func (o *outdating) begin(reported uint64, parting bool) {
+	o.done, o.parting, o.partedAt = reported, parting, 0
 }
 
 func (o *outdating) wantsPledge() bool { return o.wanted.Load() > max(o.proposed, o.done) }
 
 // outdatesMirror reports whether a new pledge is due for that. A copy of the node that found a later pledge of another kind
 // than manifest would wait for its operator. So under such a pledge, as among two members, the reads wait for the mirror.
-func (w *Witness) outdatesMirror() bool {
-	return w.outdating.wantsPledge() && w.pledges.own().Kind == pledge.Manifest
+func (o *outdating) outdatesMirror() bool {
+	return o.wantsPledge() && o.pledges.own().Kind == pledge.Manifest
 }
 
 // propose is called before the pledge with this number is saved.
@@ -52,38 +64,37 @@ func (o *outdating) propose(number uint64) {
 	}
 }
 
-func (w *Witness) stepOutdating(now clock.Instant) {
-	o := &w.outdating
+func (o *outdating) step(now clock.Instant) {
 	if o.parting {
-		w.outwaitDropped(now)
+		o.outwaitDropped(now)
 	}
-	if o.proposed <= o.done || w.pledges.own().Number < o.pledge {
+	if o.proposed <= o.done || o.pledges.own().Number < o.pledge {
 		return
 	}
 	if o.leasesEnd == 0 {
 		o.leasesEnd = now.Mono + rules.LeaseTime
 	}
 	if now.Mono < o.leasesEnd {
-		w.alarm.dueBy(o.leasesEnd)
+		o.alarm.dueBy(o.leasesEnd)
 	} else {
 		o.done = o.proposed
 	}
 }
 
-func (w *Witness) outwaitDropped(now clock.Instant) {
-	o, inUse := &w.outdating, w.mirrors.inUse()
-	if slices.ContainsFunc(inUse[:2], w.mirrors.isFormerMirror) {
+func (o *outdating) outwaitDropped(now clock.Instant) {
+	inUse := o.mirrors.inUse()
+	if slices.ContainsFunc(inUse[:2], o.mirrors.isFormerMirror) {
 		return
 	}
 	o.partedAt = cmp.Or(o.partedAt, now.Mono+rules.LeaseTime)
 	o.parting = now.Mono < o.partedAt
-	w.alarm.dueBy(o.partedAt)
+	o.alarm.dueBy(o.partedAt)
 }
 
 // showsAlone returns Status.ShowsAlone. With no witnesses a mirror gets no lease.
-func (w *Witness) showsAlone(s *Status) uint64 {
-	if !s.MirrorNamed || s.Paired || len(w.pledges.own().Witnesses) == 0 {
+func (o *outdating) showsAlone(s *Status) uint64 {
+	if !s.MirrorNamed || s.Paired || len(o.pledges.own().Witnesses) == 0 {
 		return math.MaxUint64
 	}
-	return w.outdating.done
+	return o.done
 }

@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/replication/register"
-	"tidewater/internal/replication/rules"
 )
 
 // A start is slow because a reboot and a rollback give a node the same bytes. A restart within one boot can tell: before each reply,
@@ -63,9 +62,14 @@ func (n *resumeNote) equal(o *resumeNote) bool {
 	return n.resumeTerms == o.resumeTerms && slices.Equal(n.Claims, o.Claims) && slices.Equal(n.Via, o.Via) && slices.Equal(n.Wards, o.Wards) && slices.Equal(n.Registers, o.Registers)
 }
 
-// resumer keeps the note. Its zero value is that of a machine with no memory to keep one in.
+// resumer keeps the note. The owner says when it may resume, and when a successor could.
 type resumer struct {
-	runtime vfs.FS
+	cfg    *Config
+	member *membership
+	panel  *panel
+	notes  *notes // which it only reads
+
+	runtime vfs.FS // nil on a machine with no memory to keep a note in
 	trail   *trail
 	// from is the note by which this process may yet pass its first check, or nil.
 	from *resumeNote
@@ -75,121 +79,87 @@ type resumer struct {
 	draft resumeNote
 }
 
-// openResumer keeps the last process's note only if that fits the files beside the key. It must come before those are first written.
-// A machine whose memory cannot be used resumes nothing.
-func (w *Witness) openResumer(now clock.Instant) {
-	runtime := w.cfg.Runtime
+// open keeps the last process's note only if that fits the files beside the key. It must come before those are first written.
+// It returns the trail for the mark, or nil on a machine whose memory cannot be used, which resumes nothing.
+func (r *resumer) open(now clock.Instant, marked *markValues, copied bool) *trail {
+	runtime, version := r.cfg.Runtime, r.member.roster.Version()
 	if runtime == nil {
-		return
+		return nil
 	}
-	t, followed := openTrail(runtime, &w.mark.markValues, w.member.roster.Version())
-	r, n := resumer{runtime: runtime, trail: t, saved: new(resumeNote)}, new(resumeNote)
-	if followed && !w.copied && vfs.LoadCBOR(runtime, resumeFile, resumeFormat, n) == nil && w.follows(now, n) {
-		r.saved = n
-	} else if r.save(nil) != nil {
+	t, followed := openTrail(runtime, marked, version)
+	opened, n := *r, new(resumeNote)
+	opened.runtime, opened.trail, opened.saved = runtime, t, new(resumeNote)
+	if followed && !copied && vfs.LoadCBOR(runtime, resumeFile, resumeFormat, n) == nil && r.follows(now, n, marked.incarnation) {
+		opened.saved = n
+	} else if opened.save(nil) != nil {
 		t = nil
 	}
-	if t == nil || t.putRoster(w.member.roster.Version()) != nil {
-		_ = r.trail.close() // nothing rests on it
-		return
+	if t == nil || t.putRoster(version) != nil {
+		_ = opened.trail.close() // nothing rests on it
+		return nil
 	}
-	w.resumer, w.mark.trail = r, t
+	*r = opened
+	return t
 }
 
+// takeUp lets this process resume by the note that is left once it has opened its files.
+func (r *resumer) takeUp() { r.from = r.saved }
+
+// giveUp leaves it to the whole check, or follows that.
+func (r *resumer) giveUp() { r.from = nil }
+
 // follows reports whether a note is that of the folder's last process, which ran here a short while ago.
-func (w *Witness) follows(now clock.Instant, n *resumeNote) bool {
-	unchanged := n.Incarnation == w.mark.incarnation && n.Roster == w.member.roster.Version() && n.Dropped == len(w.cfg.Chain.DroppedKeys()) && n.Notes == w.notes
-	return unchanged && n.age(now) < ResumeWithin && w.cfg.Place.sawEnd(uint64(n.Place)) && len(n.Claims) <= mostTries
+func (r *resumer) follows(now clock.Instant, n *resumeNote, incarnation uint64) bool {
+	unchanged := n.Incarnation == incarnation && n.Roster == r.member.roster.Version() && n.Dropped == len(r.cfg.Chain.DroppedKeys()) && n.Notes == *r.notes
+	return unchanged && n.age(now) < ResumeWithin && r.cfg.Place.sawEnd(uint64(n.Place)) && len(n.Claims) <= mostTries
 }
 
 func (n *resumeNote) age(now clock.Instant) time.Duration {
 	return time.UnixMicro(now.Wall).Sub(time.UnixMicro(n.Renewed)).Abs()
 }
 
-// resumes reports whether this process is in its first check, and has found no reason not to resume.
-func (w *Witness) resumes() bool {
-	return w.resumer.from != nil && w.phase == checking && !w.accepting && !w.rival && !w.takingOver && !w.vouched
-}
-
-// endsResume reports whether a claim is of a process that the note knows nothing of, and that may have gone further.
-func (w *Witness) endsResume(s stamp) bool {
-	n := w.resumer.from
-	return n != nil && s.exists() && s.Major >= w.passed && !s.same(w.claim) && !slices.Contains(n.Claims, s.name())
-}
-
-// checkQuorum reports whether enough of some witnesses agree for the check. Of three or more it takes a read quorum even
-// from a process that resumes, which could not write with fewer.
-func (w *Witness) checkQuorum(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
-	if w.resumes() && rules.WriteQuorum(len(witnesses)) == 1 {
-		for _, via := range w.resumer.from.Via {
-			if c := w.panel.contact(via); c != nil && slices.Contains(witnesses, via) && agrees(c) {
-				return true
-			}
-		}
+// passOn leaves the note by which this process resumes to its successor, with its own claim added.
+func (r *resumer) passOn(claim, incarnation uint64) error {
+	n := *r.from
+	if !slices.Contains(n.Claims, claim) {
+		n.Claims = append(slices.Clip(n.Claims), claim)
 	}
-	return w.panel.quorum(rules.ReadQuorum, witnesses, agrees)
+	return r.leave(&n, incarnation)
 }
 
-// endResume comes just before the check passes.
-func (w *Witness) endResume() {
-	if w.resumes() {
-		w.wards.inherit(w.resumer.from)
-		w.counts.resumes.Add(1)
-	}
-	w.resumer.from = nil
-}
-
-// keepResumeNote must come after a save, and before anything that rests on that is sent.
-func (w *Witness) keepResumeNote(now clock.Instant) error {
-	r := &w.resumer
-	if r.runtime == nil {
-		return nil
-	}
+// renew leaves the note of a process that has passed its check. Without bequeath, it names the same wards as the last.
+func (r *resumer) renew(now clock.Instant, claim, incarnation uint64, bequeath func(*resumeNote)) error {
 	var n resumeNote
-	switch {
-	case w.resumes():
-		if n = *r.from; !slices.Contains(n.Claims, w.claim.name()) {
-			n.Claims = append(slices.Clip(n.Claims), w.claim.name())
-		}
-	case w.phase == checked && w.begun() && w.vettedByOthers && !w.vouched && !w.takingOver && w.member.origin() > 0:
-		if r.saved != nil {
-			n = *r.saved
-		}
-		if n.age(now) >= ResumeWithin/20 {
-			n.Renewed = now.Wall
-		}
-		r.draft.Claims = append(r.draft.Claims[:0], w.claim.name())
-		if n.Claims, n.Via = r.draft.Claims, w.panel.lastLessor(n.Via); !w.wards.unlogged && !w.unsaved() {
-			w.wards.bequeath(&r.draft)
-			n.Wards, n.Registers = r.draft.Wards, r.draft.Registers
-		}
-	default:
-		r.from = nil
-		return r.save(nil)
+	if r.saved != nil {
+		n = *r.saved
 	}
-	n.Incarnation, n.Place, n.Roster, n.Dropped, n.Notes = w.incarnation, w.cfg.Place, w.member.roster.Version(), len(w.cfg.Chain.DroppedKeys()), w.notes
-	return r.save(&n)
+	if n.age(now) >= ResumeWithin/20 {
+		n.Renewed = now.Wall
+	}
+	r.draft.Claims = append(r.draft.Claims[:0], claim)
+	if n.Claims, n.Via = r.draft.Claims, r.panel.lastLessor(n.Via); bequeath != nil {
+		bequeath(&r.draft)
+		n.Wards, n.Registers = r.draft.Wards, r.draft.Registers
+	}
+	return r.leave(&n, incarnation)
 }
 
-// closeResumer notes what has changed since the last Tick.
-func (w *Witness) closeResumer() error {
-	r := &w.resumer
+// leave saves a note under the present terms.
+func (r *resumer) leave(n *resumeNote, incarnation uint64) error {
+	n.Incarnation, n.Place, n.Roster, n.Dropped, n.Notes = incarnation, r.cfg.Place, r.member.roster.Version(), len(r.cfg.Chain.DroppedKeys()), *r.notes
+	return r.save(n)
+}
+
+// close notes what has changed since the last Tick.
+func (r *resumer) close(phase phase) error {
 	if r.saved == nil {
 		return r.trail.close()
 	}
 	n := *r.saved
-	if n.Notes = w.notes; w.phase == checked {
-		n.Via = w.panel.lastLessor(n.Via)
+	if n.Notes = *r.notes; phase == checked {
+		n.Via = r.panel.lastLessor(n.Via)
 	}
 	return errors.Join(r.save(&n), r.trail.close())
-}
-
-// LinkDown keeps the note from naming a witness that has just stopped, since this process may be the next.
-func (w *Witness) LinkDown(now clock.Instant, to wire.MachineID) {
-	if w.cfg.Runtime != nil {
-		w.panel.noteBroken(now, to)
-		w.cfg.Wake()
-	}
 }
 
 // save replaces the note, or with nil removes it. If it cannot be replaced it is removed too.

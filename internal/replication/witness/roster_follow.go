@@ -26,7 +26,7 @@ func (w *Witness) restart(now clock.Instant) {
 
 func (w *Witness) followRoster(now clock.Instant) {
 	if r := w.cfg.Chain.Current(); r != w.member.roster {
-		voted := w.phase == checked && w.hasLease(now) && w.voice() == register.Votes
+		voted := w.phase == checked && w.lessee.hasLease(now) && w.voice() == register.Votes
 		if r.Slots() > w.member.roster.Slots() {
 			w.wards.nextLook = now.Mono // a newcomer must be listed before planners' own proof runs out
 		}

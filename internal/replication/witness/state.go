@@ -42,7 +42,7 @@ func (w *Witness) standing() register.State {
 		return register.Dropping
 	case paired:
 		return max(w.logged.State, register.Following)
-	case w.takingOver:
+	case w.succession.takingOver:
 		return register.Outwaiting
 	case w.mirrors.dropsMirror():
 		return register.Dropping

@@ -30,10 +30,10 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 	}
 	var doing string
 	switch own := w.pledges.own(); {
-	case now.Mono < max(w.wards.mergeFrom, w.originalEnds+rules.MergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains),
+	case now.Mono < max(w.wards.mergeFrom, w.succession.originalEnds+rules.MergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains),
 		now.Mono < w.wards.mergeFrom && w.state.Amnesia && slices.ContainsFunc(w.member.roster.Members, forgotten):
 		doing = "starting: learning what other members have written, so as to be their witness again"
-	case w.paired() && w.overlaps(now): // any other node is Outwaiting
+	case w.paired() && w.succession.overlaps(now): // any other node is Outwaiting
 		doing = "starting: waiting about 10 s after a reboot or vouch, so as to be the other members' witness again"
 	case now.Mono >= w.wards.mergeFrom+patience:
 	case w.pledges.pending() != nil || own.Kind == pledge.Manifest && !w.paired() && w.logged.Holders < rules.ReadQuorum(len(own.Witnesses)):
@@ -42,7 +42,7 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 		doing = "starting: learning what silent members have written, from their other witnesses"
 	}
 	if w.warmingUp.Store(&doing); doing != "" {
-		for _, at := range [...]time.Duration{w.wards.mergeFrom, w.wards.mergeFrom + patience, w.originalEnds, w.originalEnds + rules.MergeWait + patience} {
+		for _, at := range [...]time.Duration{w.wards.mergeFrom, w.wards.mergeFrom + patience, w.succession.originalEnds, w.succession.originalEnds + rules.MergeWait + patience} {
 			if at > now.Mono { // any other change comes with a Tick
 				w.alarm.dueBy(at)
 			}

@@ -101,10 +101,8 @@ type Witness struct {
 	gate         gate
 	reporter     reporter
 	mirrorLeases mirrorLeases
-	outdating    outdating // mu guards all but its atomic
 	mark         *mark
-	leasedFrom   atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
-	shownFrom    time.Duration                 // set only by Open
+	shownFrom    time.Duration // set only by Open
 	counts       counters
 	doubted      atomic.Bool            // set by Doubt, and cleared by the next Tick
 	claimed      atomic.Bool            // see Claimed
@@ -119,16 +117,21 @@ type Witness struct {
 	owner
 	shown   shown
 	standIn standIn
-	resumer resumer // its trail is set only by Open
 
 	// The owner's parts. Each alone changes its own state, and knows only parts above it.
-	alarm   alarm
-	member  membership
-	pledges pledgeChain
-	mirrors mirrorNames
-	panel   panel
-	poller  poller
-	chooser chooser
+	alarm      alarm
+	member     membership
+	pledges    pledgeChain
+	mirrors    mirrorNames
+	panel      panel
+	poller     poller
+	chooser    chooser
+	succession succession
+	lessee     lessee
+	outdating  outdating // mu guards all but its atomic
+	resumer    resumer   // its trail is set only by Open
+	vouchWatch vouchWatch
+	binding    binding
 }
 
 // newWitness gives each part the others that it reads. None has the Witness itself.
@@ -141,6 +144,12 @@ func newWitness(cfg Config) *Witness {
 	asker := cfg.Register.Process()
 	w.poller = poller{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, panel: &w.panel, asker: asker}
 	w.chooser = chooser{cfg: &w.cfg, alarm: &w.alarm, member: &w.member, pledges: &w.pledges, panel: &w.panel, question: w.poller.question}
+	w.succession = succession{alarm: &w.alarm, pledges: &w.pledges, panel: &w.panel}
+	w.lessee = lessee{cfg: &w.cfg, alarm: &w.alarm, pledges: &w.pledges, panel: &w.panel, asker: asker}
+	w.outdating = outdating{alarm: &w.alarm, pledges: &w.pledges, mirrors: &w.mirrors}
+	w.resumer = resumer{cfg: &w.cfg, member: &w.member, panel: &w.panel, notes: &w.notes}
+	w.vouchWatch = vouchWatch{home: cfg.Home}
+	w.binding = binding{cfg: &w.cfg}
 	return w
 }
 
@@ -168,15 +177,15 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	if w.mark, err = openMark(cfg.Home, w.copied); err != nil {
 		return nil, err
 	}
-	if err = w.openBinding(); err != nil {
+	if err = w.binding.open(&w.member, w.state.Writer); err != nil {
 		return nil, errors.Join(err, w.mark.file.close())
 	}
 	w.takeSeat()
-	w.openResumer(now)
+	w.mark.trail = w.resumer.open(now, &w.mark.markValues, w.copied)
 	if err = errors.Join(w.openWards(now), w.openOwner(now)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
-	w.resumer.from = w.resumer.saved
+	w.resumer.takeUp()
 	if err = w.keepResumeNote(now); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
@@ -187,7 +196,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 // openWards also finds whether the data folder is an earlier copy.
 func (w *Witness) openWards(now clock.Instant) error {
 	node := wardsNode{
-		members: w.member.members, voice: w.voice, originalVotedUntil: w.originalVotedUntil, outrunsOriginalsWrites: w.outrunsOriginalsWrites,
+		members: w.member.members, voice: w.voice, originalVotedUntil: w.succession.originalVotedUntil, outrunsOriginalsWrites: w.succession.outrunsOriginalsWrites,
 		sawAllOf: w.sawAllOf, knowsAllAdmissions: w.knowsAllAdmissions, heardTell: w.panel.heardTell, stored: w.poller.stored,
 	}
 	w.wards = Wards{cfg: &w.cfg, node: node, signer: w.signer, counts: &w.counts, state: &w.state.state, mark: w.mark, notes: &w.notes}
@@ -235,7 +244,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.wards.setGeneral(w.chooser.mover.general())
 	w.stepPledge(now)
 	w.mirrors.stepDrop(now, w.phase, w.logged.Dismissed, w.shown.standing.Own)
-	w.stepOutdating(now)
+	w.outdating.step(now)
 	w.stepLease(now)
 	w.stepHomeLease(now)
 	if w.phase == checked {
@@ -254,11 +263,11 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	}
 	if err != nil {
 		w.wards.relays = nil
-		w.sendRenewals(now) // which rest on nothing that is unsaved
+		w.lessee.sendRenewals(now, w.paired()) // which rest on nothing that is unsaved
 		return retryMost
 	}
 	w.wards.sendReplies(w.echoes(now))
-	w.sendRenewals(now)
+	w.lessee.sendRenewals(now, w.paired())
 	w.tellWitnesses(now)
 	if watching && w.shown.started != 0 {
 		w.cfg.Register.Refresh()
@@ -278,7 +287,7 @@ func (w *Witness) save(now clock.Instant) error {
 	if err := w.mark.reserve(w.reservation); err != nil {
 		return err
 	}
-	if err := w.endBinding(); err != nil {
+	if err := w.binding.end(w.passed); err != nil {
 		return err
 	}
 	w.wards.tryAddenda(now)
@@ -321,7 +330,7 @@ func (w *Witness) Finish(now clock.Instant) (judged, needed bool) {
 	defer w.cfg.Wake()
 	defer w.mu.Unlock()
 	w.nextWatch = now.Mono
-	serves := w.Status().Answers && w.hasLease(now)
+	serves := w.Status().Answers && w.lessee.hasLease(now)
 	return serves && w.pledges.own().Kind.KeepsToManifest(), serves && (w.wards.giveNotice(now) || w.chooser.mover.moving(now))
 }
 
@@ -344,7 +353,7 @@ func (w *Witness) Close() error {
 		w.noteOriginal()
 	}
 	w.Home.stop(w.claim)
-	return errors.Join(w.noteHome(), w.noteRosterFile(), w.noteStop(), w.closeResumer(), w.mark.file.close(), w.wards.close())
+	return errors.Join(w.noteHome(), w.noteRosterFile(), w.noteStop(), w.resumer.close(w.phase), w.mark.file.close(), w.wards.close())
 }
 
 // Stats counts what a Witness has done since Open.

@@ -46,7 +46,7 @@ func (w *Witness) begin(now clock.Instant) {
 		reported, w.withheld = w.told, e.Start
 	}
 	w.reporter.begin(e, w.reportable(reported))
-	w.outdating.done, w.outdating.parting, w.outdating.partedAt = reported, former && w.withheld != 0, 0
+	w.outdating.begin(reported, former && w.withheld != 0)
 }
 
 // reportWithheld lets the witnesses be told of all that the process found on its disk, once any mirror has that.

@@ -27,7 +27,7 @@ type soleTerms struct {
 // zero unless the node signs its own manifests.
 func (w *Witness) instructSole(now clock.Instant, epoch uint64) {
 	t := soleTerms{w.member.roster, w.pledges.own(), w.pledges.pending(), w.shown.standing.Own, epoch, register.Present}
-	if !w.hasLease(now) {
+	if !w.lessee.hasLease(now) {
 		t.presence, w.shown.returnsAt = register.Lapsed, now.Mono+returnTime
 	} else if now.Mono < w.shown.returnsAt {
 		t.presence = register.Returning
