@@ -6,14 +6,14 @@ CARDS = (Tests("command", "TestOnlyANewcomerThatIsBound"),)
 BINDING = (Tests("replication/witness", "TestABindingRefuses"),)
 
 FAULTS = [
-    Fault("A folder that missed a reset passes", "replication/witness/check_evidence.go", "case w.missedReset():", "case false:"),
-    Fault("A folder that missed new stewards passes", "replication/witness/check_evidence.go", "case w.missedStewards():", "case false:"),
-    Fault("A folder of another charter passes", "replication/witness/check_evidence.go", "case w.leftCharter:", "case false:", (Tests("replication/witness"),)),
-    Fault("A folder that wrote unwitnessed passes", "replication/witness/check_evidence.go", "case w.roamed():", "case false:", (Tests("replication/witness"),)),
-    Fault("An unchecked process leaves the note", "replication/witness/check_orphan.go", "return w.vetted && w.phase <= checked && ", "return w.phase <= checked && "),
-    Fault("A reset is not noted", "replication/witness/check_orphan.go", "reset := w.pledges.justReset() && ", "reset := false && "),
-    Fault("Any note covers any step", "replication/witness/check_orphan.go", "w.member.roster.Shared(w.notes.Roster) >= n", "w.notes.Roster != 0"),
-    Fault("A header settles a missed change of stewards", "replication/witness/check_echo.go", " && !w.missedStewards() {", " {"),
+    Fault("A folder that missed a reset passes", "replication/witness/check_evidence.go", "case ev.missedReset():", "case false:"),
+    Fault("A folder that missed new stewards passes", "replication/witness/check_evidence.go", "case ev.missedStewards():", "case false:"),
+    Fault("A folder of another charter passes", "replication/witness/check_evidence.go", "case ev.leftCharter:", "case false:", (Tests("replication/witness"),)),
+    Fault("A folder that wrote unwitnessed passes", "replication/witness/check_evidence.go", "case ev.roamed():", "case false:", (Tests("replication/witness"),)),
+    Fault("An unchecked process leaves the note", "replication/witness/check_orphan.go", "return ev.vetted && phase <= checked && ", "return phase <= checked && "),
+    Fault("A reset is not noted", "replication/witness/check_orphan.go", "reset := ev.pledges.justReset() && ", "reset := false && "),
+    Fault("Any note covers any step", "replication/witness/check_orphan.go", "ev.member.roster.Shared(ev.notes.Roster) >= n", "ev.notes.Roster != 0"),
+    Fault("A header settles a missed change of stewards", "replication/witness/check_echo.go", " && !w.evidence.missedStewards() {", " {"),
     Fault("accept-loss covers processes that started after it", "replication/witness/home_accept.go", " && startTick(s.Major, s.Tag) <= w.tick", ""),
     Fault("A card that says unused counts as empty", "node/steward/card.go", 'Used: c.Alliance == ""', "Used: !c.Unused", CARDS),
     Fault("A bound node starts in another alliance", "replication/witness/newcomer.go", "case roster.AllianceID(alliance) != member.roster.AllianceID():", "case alliance == nil:", BINDING),

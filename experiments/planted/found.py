@@ -11,7 +11,7 @@ FAULTS = [
     Fault("Absent on an unchecked disk (1295)", "node/core/writestore.go", "refused && !m.Witness.Status().Answers", "false", (Tests("node/core", "TestADiskThatFallsIntoDoubt"),)),
     Fault("A wiped founder (1200, 2897)", "testing/sim/process.go", "OpenChain(n.disk.home,", "OpenChain(n.disk.data,", story("wiped-founder")),
     Fault("A loss during a reset (1457)", "replication/witness/write_era.go", " && (w.pledges.own().Kind != pledge.Anything || w.pledges.pending() != nil)", " && pledge.Anything == 0", story("loss-during-reset")),
-    Fault("Left alone, and joined (6353, 222465)", "replication/witness/check.go", "w.vetted, w.sole = w.vettedByOthers, ", "w.vetted, w.sole = false, ", story("left-alone-and-joined")),
+    Fault("Left alone, and joined (6353, 222465)", "replication/witness/check_evidence.go", "ev.vetted = ev.vettedByOthers", "ev.vetted = false", story("left-alone-and-joined")),
     Fault("A stop amid a change of witnesses (29893, 31939)", "replication/witness/pledge_chain.go", "return pc.pending() != nil && pc.trusted()", "return false", (sim("TestANodeThatStopsWhileItChanges"),)),
     Fault("A witness that has just started (29893, 31939)", "replication/witness/panel.go", "process != c.last.nonce && !c.poked", "false", story("witness-just-started")),
     Fault("The same stop under the pledge anything (8067104)", "replication/witness/pledge_chain.go", "return pc.pending() != nil && pc.trusted()", "return pc.pending() != nil && pc.trusted() && pc.own().Kind != pledge.Anything", (sim("TestANodeThatStopsWhileItChanges"),)),

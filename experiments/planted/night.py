@@ -12,7 +12,7 @@ FAULTS = [
     Fault("A resume goes on beside another claim", "replication/witness/owner_resume.go", "return n != nil && s.exists()", "return false && s.exists()"),
     Fault("A resume takes either witness", "replication/witness/owner_resume.go", "range w.resumer.from.Via", "range witnesses"),
     Fault("A note lasts for ever", RESUME, "n.age(now) < ResumeWithin &&", ""),
-    Fault("An operator's word is passed on", "replication/witness/owner_resume.go", "w.vettedByOthers && !w.vouched", "w.vettedByOthers"),
+    Fault("An operator's word is passed on", "replication/witness/owner_resume.go", "w.evidence.vettedByOthers && !w.vouched", "w.evidence.vettedByOthers"),
     Fault("A resume needs no half", "replication/witness/roster_confirm.go", "\t\treturn po.otherHalf()\n", "\t\treturn 0\n"),
     Fault("A resume vouches for every ward", RESUME, "d.inherited || d.confirmed && d.current", "true", (Tests("replication/witness", "TestANoteNames"),)),
     Fault("A part-time member helps to settle", SETTLE, "case r.votedIn(base, m):", "default:", MODEL),

@@ -49,13 +49,13 @@ func (w *Witness) expect(p position) {
 	switch {
 	case w.explains(p):
 		w.told = max(w.told, p.seq)
-	case p.nonce != inRegister && w.registerHas(p), w.hadBeforeCharter(p):
-	case w.closedAt(p):
-		w.closedTwice = true
+	case p.nonce != inRegister && w.pairer.registerHas(p), w.pairer.hadBeforeCharter(p):
+	case w.pairer.closedAt(p, w.incarnation):
+		w.pairer.noteClosedTwice()
 	case w.waives(p.incarnation):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
-	case p.nonce == inRegister && w.registerHas(position{}):
-		w.leastSeq = max(w.leastSeq, p.seq)
+	case p.nonce == inRegister && w.pairer.registerHas(position{}):
+		w.pairer.expect(p.seq)
 	case w.phase != lost || !w.missing.after(p):
 		w.phase, w.missing = lost, p
 	}
@@ -75,12 +75,13 @@ func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
 
 func (w *Witness) stepRecovery(now clock.Instant) {
 	if w.doubted.Swap(false) {
-		w.vetted, w.sole = w.vettedByOthers, w.vettedByOthers
+		w.evidence.doubt()
+		w.sole = w.evidence.vettedByOthers
 		w.cfg.View.Write((*view.State).ForgetEmpty)
 		w.recheck(now)
 	}
-	if later := max(w.missing.incarnation, w.pledges.newest.Minor, w.lastRival); !w.vetted && later > w.passed && w.phase != fenced && w.member.origin() > 0 {
-		if err := w.LeftBehind(w.member.self()); err != nil {
+	if later := max(w.missing.incarnation, w.pledges.newest.Minor, w.lastRival); !w.evidence.vetted && later > w.passed && w.phase != fenced && w.member.origin() > 0 {
+		if err := w.evidence.LeftBehind(w.member.self()); err != nil {
 			w.fence(w.incarnation)
 			w.cfg.Stop(err)
 		}
@@ -90,7 +91,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 		w.check(now)
 	}
 	w.reportWithheld()
-	if !w.begun() && w.phase == checked && (!w.accepting || !w.paired()) {
+	if !w.begun() && w.phase == checked && (!w.accepting || !w.pairer.paired()) {
 		w.begin(now)
 	}
 }
@@ -98,7 +99,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 // check ends the check of the disk if it can, and otherwise asks those that it lacks.
 func (w *Witness) check(now clock.Instant) {
 	w.vouched = w.pollVouch(now) || w.vouched
-	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() && !w.paired() {
+	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() && !w.pairer.paired() {
 		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
 	}
 	short, oldest := w.poller.unconfirmed(w.resumes())
@@ -128,11 +129,19 @@ func (w *Witness) check(now clock.Instant) {
 		}
 	case w.unproven() != "":
 	case !w.awaitStragglers(now):
-		if !w.vetted && w.orphaned() {
+		if !w.evidence.vetted && w.evidence.orphaned() {
 			w.pledges.setForGood()
 		}
 		w.pass(now)
 	}
+}
+
+// unproven returns the doubts that the operator has not waived.
+func (w *Witness) unproven() string {
+	if w.vouched {
+		return ""
+	}
+	return w.evidence.doubts(w.waives(w.pledges.newest.Minor))
 }
 
 // pass ends the check.
@@ -142,10 +151,10 @@ func (w *Witness) pass(now clock.Instant) {
 	if w.ranSince == 0 && !w.vouched && !w.succession.takingOver && len(w.member.roster.Members) > 1 {
 		w.ranSince = w.member.roster.Number
 	}
-	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
-	w.vettedByOthers = w.vettedByOthers || len(w.member.roster.Members) > 1
+	w.evidence.pass()
 	w.lessee.begin(w.vouched)
-	w.passed, w.place, w.rival, w.forgotNewest, w.leftCharter = w.incarnation, uint64(w.cfg.Place), false, false, false
+	w.phase, w.sole, w.nextWatch = checked, true, now.Mono
+	w.passed, w.place, w.rival = w.incarnation, uint64(w.cfg.Place), false
 }
 
 // awaitStragglers reports whether to keep waiting for witnesses that may be up and have not echoed the claim; see

@@ -15,7 +15,7 @@ func (w *Witness) isNews(slot int, s stamp) bool {
 	case claim:
 		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s) || w.endsResume(s) || w.Home.isNews(s)
 	case progress:
-		return !w.explains(s.position()) && !w.registerHas(s.position())
+		return !w.explains(s.position()) && !w.pairer.registerHas(s.position())
 	}
 	return s.outranks(w.pledges.newest) || s.forGood() && !w.pledges.forGood
 }
@@ -101,16 +101,16 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 		}
 	}
 	w.pledges.hearOf(h)
-	w.forgotNewest = w.forgot(h)
-	w.wentBack = w.wentBack || w.forgotNewest
-	if h.Major >= pledge.First(w.member.self().WitnessReset) && !w.missedStewards() {
+	w.evidence.weighHeader(h)
+	w.wentBack = w.wentBack || w.evidence.forgotNewest
+	if h.Major >= pledge.First(w.member.self().WitnessReset) && !w.evidence.missedStewards() {
 		w.pledges.settle(w.member.origin()) // no header is told before that
 	}
 	if !w.pledges.adopt(h) {
 		return
 	}
 	if h.paired() {
-		w.pairing = unpaired
+		w.pairer.reach(unpaired)
 	} else {
 		w.mirrors.drop(unknownMirror)
 	}

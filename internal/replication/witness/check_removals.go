@@ -4,15 +4,15 @@ package witness
 // removed since, with all that they knew. So it must have seen each removal while it was known to be current.
 
 // missedRemoval reports whether a removed member may have been a witness of which neither the folder nor any member knows.
-func (w *Witness) missedRemoval() bool {
-	return len(w.pledges.own().Witnesses) == 0 && len(w.pledges.newest.Witnesses) == 0 && w.member.removedMembers() > w.removals
+func (ev *evidence) missedRemoval() bool {
+	return len(ev.pledges.own().Witnesses) == 0 && len(ev.pledges.newest.Witnesses) == 0 && ev.member.removedMembers() > ev.removals
 }
 
-func (w *Witness) noteRemovals(n *notes) {
-	if w.phase == checked {
-		w.removals = w.member.removedMembers()
+func (ev *evidence) noteRemovals(n *notes, phase phase) {
+	if phase == checked {
+		ev.removals = ev.member.removedMembers()
 	}
-	if len(w.pledges.own().Witnesses) == 0 {
-		n.Removals = w.removals
+	if len(ev.pledges.own().Witnesses) == 0 {
+		n.Removals = ev.removals
 	}
 }

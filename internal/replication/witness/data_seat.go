@@ -15,9 +15,8 @@ import (
 func (w *Witness) takeSeat() {
 	s, alliance := &w.state, w.member.roster.Alliance()
 	seat := sha256.Sum256(slices.Concat(alliance[:], w.cfg.publicKey()))
-	w.leftCharter = w.notes.LeftCharter || w.notes.WitnessedIn != roster.Digest{} && w.notes.WitnessedIn != alliance
 	if s.Seat != seat && (s.Seat != roster.Digest{} || w.inherited()) {
-		w.leftCharter = w.leftCharter || w.cfg.publicKey().Equal(s.Writer) && len(w.pledges.witnessing()) > 0
+		w.evidence.weighFormerSeat()
 		s.state = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
 	}
 	if s.Seat = seat; s.Settled > 0 && roster.NumberOf(s.Settled) == 0 {
@@ -28,29 +27,34 @@ func (w *Witness) takeSeat() {
 	}
 }
 
+// weighFormerSeat comes before takeSeat forgets the pledges of another.
+func (ev *evidence) weighFormerSeat() {
+	ev.leftCharter = ev.leftCharter || ev.cfg.publicKey().Equal(ev.state.Writer) && len(ev.pledges.witnessing()) > 0
+}
+
 // noteCharter keeps for takeSeat what the data folder may lose.
-func (w *Witness) noteCharter(n *notes) {
-	switch n.LeftCharter = w.leftCharter; {
-	case w.leftCharter:
-		n.MovedTo = w.member.roster.Alliance()
-	case w.phase != checked:
-	case len(w.pledges.witnessing()) > 0:
-		n.WitnessedIn = w.member.roster.Alliance()
+func (ev *evidence) noteCharter(n *notes, phase phase) {
+	switch n.LeftCharter = ev.leftCharter; {
+	case ev.leftCharter:
+		n.MovedTo = ev.member.roster.Alliance()
+	case phase != checked:
+	case len(ev.pledges.witnessing()) > 0:
+		n.WitnessedIn = ev.member.roster.Alliance()
 	default:
 		n.WitnessedIn = roster.Digest{}
 	}
 }
 
 // rechartered reports whether this node came from another charter, as a founder or beside others that did.
-func (w *Witness) rechartered() bool {
-	return (w.leftCharter || w.notes.MovedTo == w.member.roster.Alliance()) && (w.member.self().Admitted == 1 || w.panel.fellowRechartered())
+func (ev *evidence) rechartered() bool {
+	return (ev.leftCharter || ev.notes.MovedTo == ev.member.roster.Alliance()) && (ev.member.self().Admitted == 1 || ev.panel.fellowRechartered())
 }
 
 // mayHaveLeftCharter reports whether data with no past is that of a member which may bring records, has yet to run in this alliance,
 // and whose fellows came from another charter. It may have been there too, and no present witness knows of those writes.
-func (w *Witness) mayHaveLeftCharter() bool {
-	ranHere := w.vetted || len(w.state.Lineage) > 0 || w.notes.WitnessedIn == w.member.roster.Alliance() || w.pledges.newest.exists()
-	return !ranHere && (w.member.self().Admitted == 1 || w.member.self().Used) && w.panel.fellowRechartered()
+func (ev *evidence) mayHaveLeftCharter() bool {
+	ranHere := ev.vetted || len(ev.state.Lineage) > 0 || ev.notes.WitnessedIn == ev.member.roster.Alliance() || ev.pledges.newest.exists()
+	return !ranHere && (ev.member.self().Admitted == 1 || ev.member.self().Used) && ev.panel.fellowRechartered()
 }
 
 // inherited reports whether the store holds writes that were made under another key. Neither this key's

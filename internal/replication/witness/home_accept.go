@@ -38,16 +38,18 @@ type acceptance struct {
 }
 
 // noteLack keeps the last entry that the node has been Behind, until it has caught up or gone on without.
-func (w *Witness) noteLack(n *notes) {
-	if w.logged.Lacks.After(n.Lacks) {
-		n.Lacks = w.logged.Lacks
-	} else if w.logged.State == register.Leading || w.logged.State == register.Serving {
+func (pr *pairer) noteLack(n *notes) {
+	if pr.logged.Lacks.After(n.Lacks) {
+		n.Lacks = pr.logged.Lacks
+	} else if pr.logged.State == register.Leading || pr.logged.State == register.Serving {
 		n.Lacks = register.Point{}
 	}
 }
 
 // lacksMore reports whether the register has an entry that the data lacks, and that a pending request does not give up.
-func (w *Witness) lacksMore() bool { return w.accepting && w.logged.Lacks.After(w.entries) }
+func (pr *pairer) lacksMore() bool {
+	return pr.request.accepting && pr.logged.Lacks.After(pr.request.entries)
+}
 
 // outrunBy returns lacks if the request does not give that entry up, and so cannot take effect. Otherwise it returns zero, as it
 // does if records have already been set aside.
@@ -194,7 +196,7 @@ func clearAcceptance(home vfs.FS) error { return removeFiles(home, acceptFile, a
 // endAcceptance follows the save of the era in which a request has taken effect. Beside a mirror, the mark takes that era as the
 // witnesses do. A later request then knows that the mirror's earlier entries have been given up, and is not outrun by them.
 func (w *Witness) endAcceptance() error {
-	if w.cfg.Mirror != nil && w.logged.Closed && len(w.pledges.witnessing()) > 0 {
+	if w.cfg.Mirror != nil && w.pairer.logged.Closed && len(w.pledges.witnessing()) > 0 {
 		if err := w.mark.noteWrite(w.reportable(w.cfg.Store.Seq())); err != nil {
 			return err
 		}

@@ -110,12 +110,20 @@ func removeFiles(home vfs.FS, names ...string) error {
 // saveNotes comes before a witness takes this process's claim, or the mark its Place, after which a restart would see nothing to wait for.
 func (w *Witness) saveNotes() error {
 	return w.notes.update(w.cfg.Home, func(n *notes) {
-		if n.Takeover = w.succession.takeover(); w.owesNote() {
-			n.Roster = w.member.roster.Version()
-		}
-		w.noteCharter(n)
-		w.noteRemovals(n)
-		w.noteLack(n)
+		n.Takeover = w.succession.takeover()
+		w.evidence.note(n, w.phase)
+		w.pairer.noteLack(n)
 		n.Home = w.Home.note()
 	})
+}
+
+// noteRosterFile is for a clean stop. If the operator has copied in a roster file with new stewards, the next start will
+// run under that, and this process can still tell that no write came between.
+func (w *Witness) noteRosterFile() error {
+	file, _ := vfs.ReadFile(w.cfg.Home, roster.FileName)
+	next, err := roster.ParseFile(file)
+	if err != nil || !w.evidence.mayNote(w.phase) || next.Alliance() != w.member.roster.Alliance() || next.StewardsSet == 0 || w.member.roster.HasStewardsOf(next) {
+		return nil //nolint:nilerr // the next start reports a bad file
+	}
+	return w.notes.update(w.cfg.Home, func(n *notes) { n.Roster = next.Version() })
 }

@@ -62,6 +62,6 @@ func (o Origin) LeftBehind(self *roster.Member) error {
 // noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.
 func (w *Witness) noteOriginal() {
 	if w.mark.moveAnchor() == nil {
-		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d\n0\ntrue", w.ranAt, len(w.pledges.witnessing()) > 0, w.cfg.System))
+		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d\n0\ntrue", w.evidence.ranAt, len(w.pledges.witnessing()) > 0, w.cfg.System))
 	}
 }

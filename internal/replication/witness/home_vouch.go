@@ -80,7 +80,7 @@ func (w *Witness) lookForVouch(now clock.Instant) bool {
 	} else if vouched {
 		w.Home.ended = false
 	}
-	if vouched && w.paired() {
+	if vouched && w.pairer.paired() {
 		w.cfg.Register.Vouch()
 	}
 	return vouched

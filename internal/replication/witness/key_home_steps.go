@@ -30,7 +30,7 @@ func (w *Witness) stepHomeLease(now clock.Instant) {
 		h.last = claimantOf(w.claim)
 	}
 	// A witness of an earlier release would let a successor of that release take over, which owes nothing.
-	if from := w.lessee.leasedFrom.Load(); h.length == 0 || h.unproven || w.paired() || slices.ContainsFunc(w.panel.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
+	if from := w.lessee.leasedFrom.Load(); h.length == 0 || h.unproven || w.pairer.paired() || slices.ContainsFunc(w.panel.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
 		h.from = clock.Instant{}
 	} else if from != nil && leased(now, from) {
 		h.from = *from
@@ -50,7 +50,7 @@ func (w *Witness) openHomeLease() {
 // noteBlindPass comes before a check ends.
 func (w *Witness) noteBlindPass(now clock.Instant) {
 	if (w.vouched || w.accepting) && len(w.member.roster.Members) > 1 {
-		w.Home.passBlind(now, w.doubts(false) == "" && !w.inherited(), w.pledges.witnessesName())
+		w.Home.passBlind(now, w.evidence.doubts(false) == "" && !w.inherited(), w.pledges.witnessesName())
 	}
 }
 

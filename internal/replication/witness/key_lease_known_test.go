@@ -19,6 +19,7 @@ func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
 	clone.pledges.header, clone.pledges.newest = original.pledges.header, original.pledges.newest
 	clone.poller.asker, clone.poller.rosters = original.poller.asker, original.poller.rosters
 	clone.lessee.asker, clone.succession.takingOver = original.lessee.asker, original.succession.takingOver
+	clone.evidence.Origin, clone.evidence.vetted, clone.evidence.vettedByOthers = original.evidence.Origin, original.evidence.vetted, original.evidence.vettedByOthers
 	clone.panel.contacts = slices.Clone(original.panel.contacts)
 	for i, c := range clone.panel.contacts {
 		clone.panel.contacts[i] = new(*c)

@@ -76,9 +76,9 @@ func SystemOf(id string) uint64 {
 // renamed reports whether the folder's last process may count as ended by a reboot, though the machine has another name
 // now. That takes the same machine id, and a folder which is no copy. A clone of the machine shows those too, so it also
 // takes witnessed writes, so that the lease stops an original (key_lease.go).
-func (w *Witness) renamed() bool {
-	return w.cfg.System != 0 && w.system == strconv.FormatUint(w.cfg.System, 10) && !w.copied && Place(w.place)&placeBoot != w.cfg.Place&placeBoot &&
-		w.witnessed && (w.neverRoams || w.pledges.own().Kind == pledge.Manifest)
+func (ev *evidence) renamed() bool {
+	return ev.cfg.System != 0 && ev.system == strconv.FormatUint(ev.cfg.System, 10) && !ev.copied && Place(ev.marked.place)&placeBoot != ev.cfg.Place&placeBoot &&
+		ev.witnessed && (ev.neverRoams || ev.pledges.own().Kind == pledge.Manifest)
 }
 
 // machineField returns the Before of a claim. Earlier releases leave that empty, and store and echo it unread.
@@ -92,7 +92,7 @@ func (c *Config) machineField() []wire.NodeID {
 // isStranger reports whether a claim is that of another process which this folder does not know to have ended. Those
 // before the last that passed its check here have, since that one made sure of it.
 func (w *Witness) isStranger(s stamp) bool {
-	return (s.Major > w.passed || s.Major == w.crashed && !w.vetted) && !s.same(w.claim)
+	return (s.Major > w.passed || s.Major == w.crashed && !w.evidence.vetted) && !s.same(w.claim)
 }
 
 // mayStillRun reports whether a claim is that of another process which is not known to have ended.
@@ -106,7 +106,7 @@ func (w *Witness) mayStillRun(s stamp) bool {
 // rivalled reports whether this process must wait, because another with its key may be running. accept-loss gives the
 // operator's word too. A node that stays paired needs none once its witnesses no longer hear the other, since leases stop that.
 func (w *Witness) rivalled() bool {
-	return w.rival && !w.vouched && !w.waives(w.lastRival) && (!w.outlasted || !w.paired())
+	return w.rival && !w.vouched && !w.waives(w.lastRival) && (!w.pairer.outlasted || !w.pairer.paired())
 }
 
 // noteStop records in the mark that no process runs from this folder, so that a copy of it may start anywhere.

@@ -93,7 +93,7 @@ func (m *message) corrects(other *message) bool {
 func (w *Witness) echoes(now clock.Instant) func(owner wire.NodeID) message {
 	current := w.Status().Answers && w.lessee.hasLease(now) && w.member.roster == w.cfg.Chain.Current()
 	return func(owner wire.NodeID) message {
-		m := message{roster: w.member.roster.Version(), current: current, beside: w.succession.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.rechartered()}
+		m := message{roster: w.member.roster.Version(), current: current, beside: w.succession.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.evidence.rechartered()}
 		m.leaving = w.wards.notice.given()
 		if len(w.pledges.own().Witnesses) == pledge.MinWitnesses && w.panel.contact(owner) != nil {
 			m.extent = w.extent()

@@ -64,4 +64,4 @@ func (w *Witness) sawAllOf(m *roster.Member) bool {
 }
 
 // knowsAllAdmissions reports whether other members, and not only the operator, have confirmed this process's roster.
-func (w *Witness) knowsAllAdmissions() bool { return !w.vouched && w.vettedByOthers }
+func (w *Witness) knowsAllAdmissions() bool { return !w.vouched && w.evidence.vettedByOthers }

@@ -14,26 +14,19 @@ type owner struct {
 	phase phase
 	reservation
 	acceptance
-	Origin
-	loss           Loss
-	removals       int    // see check_removals.go
-	ranSince       uint64 // the first roster that members confirmed to this process, or 0; see sawAllOf
-	ranBefore      bool   // set only by Open
-	marksData      bool   // the mark has a write, or the data's last start: all that one of 1a33730 or before says of a check
-	vetted         bool   // this process has passed a check, and so knows what its key has pledged
-	vettedByOthers bool   // it passed one while there were other members, so Doubt does not clear vetted
-	rival          bool   // another process with this key may be running; see rivalled
-	crashed        uint64 // the incarnation that last passed in this folder, unless it stopped cleanly
-	renamedFrom    uint64 // the Place of that process, if the machine has only been renamed since
-	lastRival      uint64 // the highest incarnation that such a process has claimed
-	remembered     uint64 // the last incarnation that the mark knew at this start
-	lapsed         bool   // the node had passed its check, and had no lease, at the last message that it heard
-	sole           bool   // this process knows that no other has its key; see voice
-	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
-	wentBack       bool   // see Status.WentBack
-	leftCharter    bool   // see notes.LeftCharter
-	trustsUnbound  bool   // see vet
-	claim          stamp  // this process's
+	loss          Loss
+	ranSince      uint64 // the first roster that members confirmed to this process, or 0; see sawAllOf
+	ranBefore     bool   // set only by Open
+	rival         bool   // another process with this key may be running; see rivalled
+	crashed       uint64 // the incarnation that last passed in this folder, unless it stopped cleanly
+	renamedFrom   uint64 // the Place of that process, if the machine has only been renamed since
+	lastRival     uint64 // the highest incarnation that such a process has claimed
+	remembered    uint64 // the last incarnation that the mark knew at this start
+	lapsed        bool   // the node had passed its check, and had no lease, at the last message that it heard
+	sole          bool   // this process knows that no other has its key; see voice
+	wentBack      bool   // see Status.WentBack
+	trustsUnbound bool   // see vet
+	claim         stamp  // this process's
 
 	checkingSince time.Duration
 	mirrored      uint64 // the mirror's last write, if the disk lacks it; see expectMirrored
@@ -45,8 +38,6 @@ type owner struct {
 	stragglersBy   time.Duration // zero until a quorum has answered
 
 	nextWatch time.Duration
-
-	pairer
 }
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {
@@ -55,12 +46,12 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	}
 	saved := slices.Clip(w.state.Lineage)
 	w.lineage.Store(&saved)
+	w.evidence.weighData(&w.mark.markValues, w.wards.strays)
 	used := w.mark.incarnation
 	if len(saved) > 0 {
-		w.marksData = w.mark.written != position{} || used == saved[len(saved)-1].Incarnation
 		used = max(used, saved[len(saved)-1].Incarnation)
 	}
-	if w.hadBeforeCharter(w.mark.written) {
+	if w.pairer.hadBeforeCharter(w.mark.written) {
 		used = max(used, w.mark.written.incarnation)
 	}
 	w.trustsUnbound = w.state.Writer == nil
@@ -69,7 +60,6 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.claimIncarnation(now, max(used+1, w.upTo+1, register.TickAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged
-	w.removals = w.notes.Removals
 	tickBegins := time.Duration((register.FirstTick+int64(w.incarnation)*register.TickSeconds)*1e6-now.Wall) * time.Microsecond
 	w.shownFrom = now.Mono + tickBegins
 	if w.place != 0 {
@@ -86,11 +76,11 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	}
 	w.expectMirrored()
 	w.chooser.open(now)
-	if w.restart(now); w.rival && w.renamed() {
+	if w.restart(now); w.rival && w.evidence.renamed() {
 		w.rival, w.renamedFrom = false, w.place
 	}
 	w.remembered = w.mark.incarnation
-	w.succession.open(w.notes.Takeover, w.witnessed, w.cfg.Place.sawEnd(w.place), w.state.Wards)
+	w.succession.open(w.notes.Takeover, w.evidence.witnessed, w.cfg.Place.sawEnd(w.place), w.state.Wards)
 	return w.mark.reserve(w.reservation)
 }
 

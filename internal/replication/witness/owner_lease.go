@@ -48,7 +48,7 @@ func (w *Witness) stepLease(now clock.Instant) {
 	if w.succession.stepOverlap(now, w.sole); w.phase != checked {
 		return
 	}
-	if w.succession.stepWait(now, w.vouched); w.paired() {
+	if w.succession.stepWait(now, w.vouched); w.pairer.paired() {
 		w.panel.noteHeld()
 	}
 	vouched := w.lookForVouch(now) // one that is not needed is used up

@@ -50,7 +50,7 @@ func (w *Witness) keepResumeNote(now clock.Instant) error {
 		return nil
 	case w.resumes():
 		return r.passOn(w.claim.name(), w.incarnation)
-	case w.phase == checked && w.begun() && w.vettedByOthers && !w.vouched && !w.succession.takingOver && w.member.origin() > 0:
+	case w.phase == checked && w.begun() && w.evidence.vettedByOthers && !w.vouched && !w.succession.takingOver && w.member.origin() > 0:
 		var bequeath func(*resumeNote)
 		if !w.wards.unlogged && !w.unsaved() {
 			bequeath = w.wards.bequeath

@@ -58,16 +58,17 @@ func (w *Witness) reportable(seq uint64) position {
 	return p
 }
 
-// closedAt reports whether p is a closing position, and the disk has closed the register at its entry and has no write since.
-func (w *Witness) closedAt(p position) bool {
-	return w.logged.Closed && !w.paired() && p.seq == w.cfg.Store.Seq() && p.incarnation < w.incarnation && p.namesEntryOf(w.cfg.Store)
+// closedAt reports whether p is a closing position from before an incarnation, and the disk has closed the register at its entry
+// and has no write since.
+func (pr *pairer) closedAt(p position, incarnation uint64) bool {
+	return pr.logged.Closed && !pr.paired() && p.seq == pr.cfg.Store.Seq() && p.incarnation < incarnation && p.namesEntryOf(pr.cfg.Store)
 }
 
 // retractLoss starts the check again if all that the disk was found to lack is what its mirror had shown, or the end of a
 // register, and it has since fetched that.
 func (w *Witness) retractLoss(now clock.Instant) {
-	passed := w.missing.nonce != inRegister && w.registerHas(w.missing) && w.missing.namesEntryOf(w.cfg.Store) // a later register has begun from that end
-	if w.phase != lost || w.mirrored == 0 && !w.closedAt(w.missing) && !passed || w.inherited() || w.mirrored > w.cfg.Store.Seq() {
+	passed := w.missing.nonce != inRegister && w.pairer.registerHas(w.missing) && w.missing.namesEntryOf(w.cfg.Store) // a later register has begun from that end
+	if w.phase != lost || w.mirrored == 0 && !w.pairer.closedAt(w.missing, w.incarnation) && !passed || w.inherited() || w.mirrored > w.cfg.Store.Seq() {
 		return
 	}
 	w.phase, w.mirrored = checking, 0

@@ -13,7 +13,7 @@ import (
 // standInAfter is how long a node that has just paired publishes nothing, if its register does not begin.
 const standInAfter = 3 * time.Second
 
-// standIn is the owner's state of that.
+// standIn is a pairer's state of that.
 type standIn struct {
 	// since is when the pairing became fresh, and incarnation in which. That is zero while it is not fresh.
 	since       time.Duration
@@ -21,26 +21,20 @@ type standIn struct {
 	given       uint64 // to Courier.StandIn, last
 }
 
-func (w *Witness) stepStandIn(now clock.Instant, status *Status) {
-	s := &w.standIn
-	if w.pairing != fresh {
+func (pr *pairer) stepStandIn(now clock.Instant, status *Status, incarnation uint64) {
+	s := &pr.standIn
+	if pr.pairing != fresh {
 		s.incarnation = 0
 	} else if s.incarnation == 0 {
-		s.since, s.incarnation = now.Mono, w.incarnation
+		s.since, s.incarnation = now.Mono, incarnation
 	}
 	var next uint64
-	unbegun := status.Paired && !w.logged.Open && w.logged.LogEpoch <= s.incarnation
+	unbegun := status.Paired && !pr.logged.Open && pr.logged.LogEpoch <= s.incarnation
 	if unbegun && status.Answers && status.Incarnation == s.incarnation && now.Mono >= s.since+standInAfter {
 		next = s.incarnation
 	}
 	if next != s.given {
 		s.given = next
-		w.cfg.Courier.StandIn(next)
+		pr.cfg.Courier.StandIn(next)
 	}
-}
-
-// outwaitsStandIn reports whether this process may not begin a register yet. Its predecessor may have just paired, and then
-// answers and beats under its own lease, which is longer than any that a register waits for. A closed one is followed by that wait.
-func (w *Witness) outwaitsStandIn() bool {
-	return w.succession.takingOver && !w.logged.Open && !w.wantsClosing()
 }

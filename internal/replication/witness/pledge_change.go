@@ -14,10 +14,10 @@ import (
 // stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
 func (w *Witness) stepPledge(now clock.Instant) {
 	// A namesake's check goes by whether its admission was settled before the merge, and any by what was before new stewards; see unproven.
-	if n := w.member.origin(); w.phase <= checked && !w.pledges.admitted() && n > 0 && !w.mayBeWrongNamesake() && !w.missedStewards() && w.poller.stored(now, n) && w.poller.announced(now) {
+	if n := w.member.origin(); w.phase <= checked && !w.pledges.admitted() && n > 0 && !w.evidence.mayBeWrongNamesake() && !w.evidence.missedStewards() && w.poller.stored(now, n) && w.poller.announced(now) {
 		w.pledges.settle(n)
 	}
-	if w.phase != checked || !w.begun() || !w.pledges.admitted() || w.paired() && !w.pledges.newestPledge().Paired {
+	if w.phase != checked || !w.begun() || !w.pledges.admitted() || w.pairer.paired() && !w.pledges.newestPledge().Paired {
 		return
 	}
 	if w.pledges.predatesStewards() && w.poller.stored(now, w.member.roster.StewardsSet) {
@@ -27,7 +27,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		w.signHeader(now)
 	}
 	stored := func(c *contact) bool { return c.last.stamps[header].same(w.pledges.header) && c.lately(now) }
-	if w.paired() {
+	if w.pairer.paired() {
 		w.stepPairedPledge(now, stored)
 		return
 	}
@@ -52,7 +52,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		}
 	}
 	// A register begins with a claim, so writes go on as they are until enough witnesses for that have answered.
-	if w.pairing != unpaired && (!w.mayDrain(stored) || !w.drained(now)) {
+	if w.pairer.pairing != unpaired && (!w.mayDrain(stored) || !w.drained(now)) {
 		return
 	}
 	w.commit(now)
@@ -91,7 +91,9 @@ func (w *Witness) commit(now clock.Instant) {
 	}
 	w.pledges.commit()
 	w.chooser.forget()
-	w.vettedByOthers = w.vettedByOthers || len(next.Witnesses) > 0
+	if len(next.Witnesses) > 0 {
+		w.evidence.noteWitnesses()
+	}
 	if w.panel.meet(now); w.panel.remaining(next.Witnesses) < len(next.Witnesses) {
 		w.nextWatch = now.Mono // writes may need more witnesses than are still members
 	}
@@ -116,7 +118,7 @@ func (w *Witness) propose(now clock.Instant) {
 	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror, Paired: pairs}
 	w.outdating.propose(next.Number)
 	if w.mirrorLeases.propose(own, next.Number); pairs {
-		w.pairing, w.unasked = proposed, w.mirrors.inUse() == [3]pledge.MirrorName{} && !w.cfg.Register.Status().Closed
+		w.pairer.propose(w.mirrors.inUse() == [3]pledge.MirrorName{})
 	}
 	w.setPending(now, next)
 }

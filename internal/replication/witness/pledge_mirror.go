@@ -117,9 +117,9 @@ func (w *Witness) mirrorLevel() bool {
 // dropAtReset comes before a reset replaces the pledge. The former witnesses may never hear of it, and go on giving a lease to any
 // mirror that was named. Only a process that has passed its check knows whether one was.
 func (w *Witness) dropAtReset() {
-	knows := w.vetted && w.phase == checked && w.pledges.trusted() && w.mirrors.inUse() == [3]pledge.MirrorName{}
-	if !knows || w.paired() || w.pledges.newestPledge().Paired {
-		w.mirrors.dropAny(knows && w.logged.Open)
+	knows := w.evidence.vetted && w.phase == checked && w.pledges.trusted() && w.mirrors.inUse() == [3]pledge.MirrorName{}
+	if !knows || w.pairer.paired() || w.pledges.newestPledge().Paired {
+		w.mirrors.dropAny(knows && w.pairer.logged.Open)
 	}
 }
 

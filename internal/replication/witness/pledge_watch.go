@@ -19,7 +19,7 @@ func (w *Witness) watch(now clock.Instant) {
 	w.nextWatch = now.Mono + watchEvery
 	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
 	_, _ = w.mark.sync(), w.wards.heard.sync()
-	if w.phase != checked || !w.begun() || !w.paired() && w.outversioned(now) {
+	if w.phase != checked || !w.begun() || !w.pairer.paired() && w.outversioned(now) {
 		return
 	}
 	if !w.vouched {

@@ -15,7 +15,7 @@ import (
 func (w *Witness) describe(state register.State) string {
 	if state == register.Rivalled && w.phase == lost { // which no vouch would mend
 		state = register.Lost
-	} else if state == register.Confirming && w.accepting && w.phase == checked && w.logged.State == register.Stranded {
+	} else if state == register.Confirming && w.accepting && w.phase == checked && w.pairer.logged.State == register.Stranded {
 		state = register.Stranded
 	}
 	switch state {
@@ -36,13 +36,13 @@ func (w *Witness) describe(state register.State) string {
 	case register.Outwaiting:
 		return "starting: taking no writes for about 20 s, until any other process with this node's key has stopped answering"
 	case register.Dropping:
-		if w.paired() {
+		if w.pairer.paired() {
 			return "taking no writes for a few seconds, until the witnesses have stored that the mirror may no longer answer"
 		}
 		return fmt.Sprintf("taking no writes until the witnesses have stored this node's new pledge, and %.0f s have passed: "+
 			"searches may still ask a mirror that was dropped or has its former witnesses", rules.DropWait.Seconds())
 	case register.Behind:
-		if w.lacksMore() {
+		if w.pairer.lacksMore() {
 			keep := "It catches up by itself once a mirror that still has them is connected. "
 			if w.gaps { // the request then keeps the node from taking its mirror's copy
 				keep = "To keep them, stop the node, move its `data` away, and start it with the mirror in its settings. "
@@ -58,7 +58,7 @@ func (w *Witness) describe(state register.State) string {
 			return "recovering: too few of this node's witnesses are left to say whether its mirror has taken writes, which `tidewater accept-loss` does not give up. " +
 				"Start the mirror. Only if its copy is lost, stop the node and run `tidewater accept-loss --without-mirror`"
 		}
-		if w.logged.Unheard {
+		if w.pairer.logged.Unheard {
 			return "recovering: this node's witnesses were reset, and it goes on once enough of the former ones answer, or its mirror if that has not restarted. " +
 				"If they are gone for good, connect the mirror and run `tidewater vouch --dir NODE_DIR`. If that is gone too, drop it first: any writes that it took alone are then lost"
 		}
@@ -106,7 +106,7 @@ func (w *Witness) describeLoss() string {
 
 func (w *Witness) describeWait() string {
 	vouch := ". If you know that this folder is the node's newest and that no copy of it is running or about to start"
-	if w.paired() {
+	if w.pairer.paired() {
 		vouch += ", and that its mirror has taken no write without it and will take none"
 	}
 	vouch += ", run `tidewater vouch --dir NODE_DIR`"
@@ -120,7 +120,7 @@ func (w *Witness) describeWait() string {
 	switch checks := w.phase == checking; {
 	case checks && len(w.member.roster.Members) == 1 && w.unproven() == "":
 		return "starting: waiting a moment for members that this node's folder may not know of"
-	case checks && (short == 0 || w.leftCharter) && w.unproven() != "":
+	case checks && (short == 0 || w.evidence.leftCharter) && w.unproven() != "":
 		return "recovering: nobody can confirm that this node's disk is current, since " + w.unproven() + vouch
 	case checks && w.panel.canvassing():
 		for i := range w.member.roster.Members {

@@ -41,7 +41,7 @@ func leasedMirror(p *pledge.Pledge) pledge.MirrorName {
 // mirrorLacksPending reports whether the named mirror is about to store the pending pledge. Once a manifest shows that pledge,
 // a mirror that lacks it gets no lease until the node sends it, so the node waits. It never waits for one that is away.
 func (w *Witness) mirrorLacksPending() bool {
-	if leasedMirror(w.pledges.own()) == 0 || w.paired() {
+	if leasedMirror(w.pledges.own()) == 0 || w.pairer.paired() {
 		return false
 	}
 	level, saves := w.cfg.MirrorLevel()

@@ -36,9 +36,9 @@ func (w *Witness) followRoster(now clock.Instant) {
 		}
 		// A paired node's check leaves it to the register to find the folder current, unless this process began that register.
 		// If the log lacks the register, a reset ends the pairing with that question open.
-		unproven := w.paired() && w.pairing != fresh
-		if w.restart(now); unproven && !w.paired() {
-			w.vetted, w.vettedByOthers = false, false
+		unproven := w.pairer.paired() && w.pairer.pairing != fresh
+		if w.restart(now); unproven && !w.pairer.paired() {
+			w.evidence.unvet()
 		}
 	}
 }

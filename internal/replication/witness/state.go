@@ -21,7 +21,7 @@ const (
 
 // standing returns the node's state. The first case that holds decides.
 func (w *Witness) standing() register.State {
-	switch paired := w.paired(); {
+	switch paired := w.pairer.paired(); {
 	case w.member.origin() == 0:
 		return register.Removed
 	case w.phase == fenced:
@@ -32,16 +32,16 @@ func (w *Witness) standing() register.State {
 		return register.Lost
 	case !w.sole:
 		return register.Checking
-	case paired && w.lacksMore():
+	case paired && w.pairer.lacksMore():
 		return register.Behind
 	case w.phase == checking || !w.begun() || !w.pledges.trusted() && !paired:
 		return register.Confirming
 	case !w.pledges.admitted():
 		return register.Joining
-	case paired && w.logged.State.Answers() && !w.pledges.mayName() && !w.mirrorIsAway():
+	case paired && w.pairer.logged.State.Answers() && !w.pledges.mayName() && !w.pairer.mirrorIsAway():
 		return register.Dropping
 	case paired:
-		return max(w.logged.State, register.Following)
+		return max(w.pairer.logged.State, register.Following)
 	case w.succession.takingOver:
 		return register.Outwaiting
 	case w.mirrors.dropsMirror():
@@ -53,10 +53,10 @@ func (w *Witness) standing() register.State {
 // judge gives the status, and the error for a write outside a register if the node takes none.
 func (w *Witness) judge() (Status, error) {
 	state := w.standing()
-	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
+	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.pairer.paired()}
 	s.Writes = state.Writing() >= register.Holds
 	s.Defers, s.Yields = state.MayBeACopy(), w.accepting && !w.sole
-	if s.Outrun = w.outrunBy(w.notes.Lacks); s.Outrun == (register.Point{}) && w.logged.State == register.Stranded {
+	if s.Outrun = w.outrunBy(w.notes.Lacks); s.Outrun == (register.Point{}) && w.pairer.logged.State == register.Stranded {
 		s.Outrun = w.unreported()
 	}
 	s.Second = w.rivalled() || w.phase == checking && !w.Claimed()
@@ -66,7 +66,7 @@ func (w *Witness) judge() (Status, error) {
 	}
 	refusal := ErrRecovering
 	switch s.Problem = w.describe(state); {
-	case s.Writes && (s.Paired || w.pairing == draining):
+	case s.Writes && (s.Paired || w.pairer.pairing == draining):
 		refusal = ErrPending
 	case s.Writes:
 		refusal = nil

@@ -6,7 +6,7 @@ import "testing"
 func TestAMovedFolderDefersOnlyOnceItsCheckHasGoneAgainstIt(t *testing.T) {
 	n := newNet(t, 4).nodes[0]
 	n.open()
-	n.copied = true
+	n.evidence.copied = true
 	if s, _ := n.judge(); s.Defers || n.sole {
 		t.Errorf("before its check: %+v", s)
 	}

@@ -85,7 +85,7 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 	if unsaved == nil {
 		w.showStanding()
 	}
-	w.stepStandIn(now, &status)
+	w.pairer.stepStandIn(now, &status, w.incarnation)
 	if publishes && w.shown.started == 0 {
 		w.cfg.Courier.Start(status.Incarnation)
 		w.shown.started = status.Incarnation

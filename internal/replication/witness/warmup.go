@@ -33,10 +33,10 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 	case now.Mono < max(w.wards.mergeFrom, w.succession.originalEnds+rules.MergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains),
 		now.Mono < w.wards.mergeFrom && w.state.Amnesia && slices.ContainsFunc(w.member.roster.Members, forgotten):
 		doing = "starting: learning what other members have written, so as to be their witness again"
-	case w.paired() && w.succession.overlaps(now): // any other node is Outwaiting
+	case w.pairer.paired() && w.succession.overlaps(now): // any other node is Outwaiting
 		doing = "starting: waiting about 10 s after a reboot or vouch, so as to be the other members' witness again"
 	case now.Mono >= w.wards.mergeFrom+patience:
-	case w.pledges.pending() != nil || own.Kind == pledge.Manifest && !w.paired() && w.logged.Holders < rules.ReadQuorum(len(own.Witnesses)):
+	case w.pledges.pending() != nil || own.Kind == pledge.Manifest && !w.pairer.paired() && w.pairer.logged.Holders < rules.ReadQuorum(len(own.Witnesses)):
 		doing = storingPledge
 	case slices.ContainsFunc(w.state.Wards, unmerged):
 		doing = "starting: learning what silent members have written, from their other witnesses"

@@ -115,8 +115,7 @@ type Witness struct {
 	notes notes // as saved
 	wards Wards
 	owner
-	shown   shown
-	standIn standIn
+	shown shown
 
 	// The owner's parts. Each alone changes its own state, and knows only parts above it.
 	alarm      alarm
@@ -130,6 +129,8 @@ type Witness struct {
 	lessee     lessee
 	outdating  outdating // mu guards all but its atomic
 	resumer    resumer   // its trail is set only by Open
+	pairer     pairer
+	evidence   evidence
 	vouchWatch vouchWatch
 	binding    binding
 }
@@ -148,6 +149,8 @@ func newWitness(cfg Config) *Witness {
 	w.lessee = lessee{cfg: &w.cfg, alarm: &w.alarm, pledges: &w.pledges, panel: &w.panel, asker: asker}
 	w.outdating = outdating{alarm: &w.alarm, pledges: &w.pledges, mirrors: &w.mirrors}
 	w.resumer = resumer{cfg: &w.cfg, member: &w.member, panel: &w.panel, notes: &w.notes}
+	w.pairer = pairer{cfg: &w.cfg, member: &w.member, pledges: &w.pledges, lineage: &w.state.Lineage, request: &w.acceptance, logged: cfg.Register.Status().Stance}
+	w.evidence = evidence{cfg: &w.cfg, member: &w.member, pledges: &w.pledges, panel: &w.panel, paired: w.pairer.paired, state: &w.state.state, notes: &w.notes, marked: &w.reservation}
 	w.vouchWatch = vouchWatch{home: cfg.Home}
 	w.binding = binding{cfg: &w.cfg}
 	return w
@@ -156,17 +159,16 @@ func newWitness(cfg Config) *Witness {
 // Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.
 func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := newWitness(cfg)
-	w.logged = cfg.Register.Status().Stance
 	w.inbox.budgets = map[wire.MachineID]ratelimit.Bucket{}
 	w.warmingUp.Store(new(storingPledge))
-	var err error
-	if err = w.state.open(cfg.Data, cfg.Home); err != nil {
+	if err := w.state.open(cfg.Data, cfg.Home); err != nil {
 		return nil, err
 	}
-	if w.Origin, err = ReadOrigin(cfg.Home, len(w.member.roster.Members) == 1); err != nil {
+	origin, err := ReadOrigin(cfg.Home, len(w.member.roster.Members) == 1)
+	if err != nil {
 		return nil, err
 	}
-	if w.copied { // the folder that it was copied from may have gone on
+	if origin.copied { // the folder that it was copied from may have gone on
 		if err = cfg.Store.NoteGoingBack(); err != nil {
 			return nil, err
 		}
@@ -174,14 +176,15 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	if w.notes, err = readNotes(cfg.Home); err != nil {
 		return nil, err
 	}
-	if w.mark, err = openMark(cfg.Home, w.copied); err != nil {
+	if w.mark, err = openMark(cfg.Home, origin.copied); err != nil {
 		return nil, err
 	}
 	if err = w.binding.open(&w.member, w.state.Writer); err != nil {
 		return nil, errors.Join(err, w.mark.file.close())
 	}
+	w.evidence.open(origin)
 	w.takeSeat()
-	w.mark.trail = w.resumer.open(now, &w.mark.markValues, w.copied)
+	w.mark.trail = w.resumer.open(now, &w.mark.markValues, origin.copied)
 	if err = errors.Join(w.openWards(now), w.openOwner(now)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
@@ -224,8 +227,7 @@ func (w *Witness) unsaved() bool { return w.state.dirty || w.wards.dirty }
 func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.logged = w.cfg.Register.Status().Stance
-	w.outlasted = w.outlasted || w.logged.Alone && w.suitsPair()
+	w.pairer.look()
 	w.followRoster(now)
 	for _, in := range w.inbox.take() {
 		if in.at.Mono > now.Mono { // a quorum's age counts up to its last reply
@@ -243,7 +245,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.chooser.stepMove(now, w.phase, w.wards.notice.given())
 	w.wards.setGeneral(w.chooser.mover.general())
 	w.stepPledge(now)
-	w.mirrors.stepDrop(now, w.phase, w.logged.Dismissed, w.shown.standing.Own)
+	w.mirrors.stepDrop(now, w.phase, w.pairer.logged.Dismissed, w.shown.standing.Own)
 	w.outdating.step(now)
 	w.stepLease(now)
 	w.stepHomeLease(now)
@@ -263,11 +265,11 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	}
 	if err != nil {
 		w.wards.relays = nil
-		w.lessee.sendRenewals(now, w.paired()) // which rest on nothing that is unsaved
+		w.lessee.sendRenewals(now, w.pairer.paired()) // which rest on nothing that is unsaved
 		return retryMost
 	}
 	w.wards.sendReplies(w.echoes(now))
-	w.lessee.sendRenewals(now, w.paired())
+	w.lessee.sendRenewals(now, w.pairer.paired())
 	w.tellWitnesses(now)
 	if watching && w.shown.started != 0 {
 		w.cfg.Register.Refresh()

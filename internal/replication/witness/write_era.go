@@ -20,11 +20,13 @@ func (w *Witness) begin(now clock.Instant) {
 		w.alarm.dueBy(now.Mono + 10*time.Millisecond)
 		return
 	}
-	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.member.self().Addr()}
+	w.place = uint64(w.cfg.Place)
+	w.evidence.beginEra()
 	w.noteOriginal()
 	s := &w.state
-	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || w.justClosed()}
-	if w.closedTwice = false; w.accepting {
+	afterClosing := w.pairer.beginEra()
+	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || afterClosing}
+	if w.accepting {
 		w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, e.Start, w.gaps
 	}
 	if w.accepting && (w.gaps || w.inherited()) {
@@ -35,7 +37,7 @@ func (w *Witness) begin(now clock.Instant) {
 		// Deleted records may be back, and lie outside the last pledge.
 		w.pledges.distrust()
 	}
-	if w.paired() { // the register's tails take the place of progress stamps
+	if w.pairer.paired() { // the register's tails take the place of progress stamps
 		w.reporter.begin(e, position{})
 		return
 	}
