@@ -20,6 +20,7 @@ func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
 	clone.poller.asker, clone.poller.rosters = original.poller.asker, original.poller.rosters
 	clone.lessee.asker, clone.succession.takingOver = original.lessee.asker, original.succession.takingOver
 	clone.evidence.Origin, clone.evidence.vetted, clone.evidence.vettedByOthers = original.evidence.Origin, original.evidence.vetted, original.evidence.vettedByOthers
+	clone.chooser.placer = original.chooser.placer
 	clone.panel.contacts = slices.Clone(original.panel.contacts)
 	for i, c := range clone.panel.contacts {
 		clone.panel.contacts[i] = new(*c)
