@@ -20,7 +20,7 @@ FAULTS = [
     rule("A stray file goes at once", "shelf/shelver/forget", "p.now-since >= strayTime", "true"),
     rule("A hand-over forgets late deletes", "shelf/shelver/handover", "Deleted: late[i]}", "Deleted: late[i][:0]}"),
     rule("A merge forgets late deletes", "shelf/shelver/merge", "c.Added[i].Deleted = late[i]", "c.Added[i].Deleted = nil"),
-    rule("A fence leaves the buffer open", "store/shelved", "\t\ts.freezeBuffer(next)\n", ""),
+    rule("A fence leaves the buffer open", "store/shelved", "\t\ts.current.freezeBuffer(next)\n", ""),
     rule("A merge crosses the fence", "store/policy", " && !snap.fenced(i)", ""),
     rule("A write does not seek what was shelved since", "store/shelvedids", "if t == b.shelved.seen {", "if b.shelved.seen != nil {"),
     rule("A replay kills shelved docs twice", "store/shelved", "e.Seq > s.catalogued && ", ""),

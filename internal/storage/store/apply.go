@@ -65,8 +65,8 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 func (s *Store) alone(do func() error) error {
 	s.logging.Lock()
 	defer s.logging.Unlock()
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	t := &s.tail
 	if len(s.frame) > 0 || len(t.pending) > 0 && t.pending[len(t.pending)-1].Epoch != 0 {
 		return ErrPending
@@ -166,7 +166,7 @@ func (s *Store) awaitQueued() {
 // lead commits the next group.
 func (s *Store) lead() {
 	var noRoom error
-	if !s.full.Load() || !s.onlyDeletesWait() {
+	if !s.folder.full.Load() || !s.onlyDeletesWait() {
 		noRoom = s.makeRoom()
 	}
 	err := s.alone(func() error {
@@ -270,7 +270,7 @@ func (s *Store) commitLocked(in room) error {
 
 // offerLocked logs and shows the pending entries, or withdraws them if the log fails.
 func (s *Store) offerLocked(in room) error {
-	s.offered = s.lastLocked()
+	s.offered = s.tail.last()
 	if err := s.appendFrame(s.frame, in); err != nil {
 		s.withdrawLocked()
 		return err
@@ -287,7 +287,7 @@ func (s *Store) withdrawLocked() {
 
 // loggedAllLocked notes that the files hold every entry.
 func (s *Store) loggedAllLocked() {
-	s.frame, s.logged = reusable(s.frame), s.lastLocked()
+	s.frame, s.logged = reusable(s.frame), s.tail.last()
 	s.tail.mu.Lock()
 	defer s.tail.mu.Unlock()
 	s.tail.synced = s.logged

@@ -82,7 +82,7 @@ func (s *Store) Prepare(ops []Op, stageFrom int) (*Batch, error) {
 		return nil, err
 	}
 	defer s.working.RUnlock()
-	if !s.full.Load() || !deletesOnly(ops) {
+	if !s.folder.full.Load() || !deletesOnly(ops) {
 		if err := unlessFullFor(ops, s.makeRoom()); err != nil {
 			return nil, err
 		}
@@ -98,7 +98,7 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 		return &Batch{store: s, own: ops[0].own}, nil
 	}
 	bytes, err := measure(ops)
-	if err == nil && (!s.full.Load() || !deletesOnly(ops)) {
+	if err == nil && (!s.folder.full.Load() || !deletesOnly(ops)) {
 		err = unlessFullFor(ops, s.thinOut())
 	}
 	b := &Batch{store: s, ops: ops, bytes: bytes}
@@ -112,7 +112,7 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 	}
 	if err == nil {
 		b.ids = sightingOf(b.ops)
-		err = s.look(b.ids, b.ops)
+		err = s.current.look(b.ids, b.ops)
 	}
 	if err == nil {
 		err = b.shelved.moveTo(b.ids, b.ops, seekWithin)

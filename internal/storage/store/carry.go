@@ -28,8 +28,8 @@ func (s *Store) carrySetups() error {
 	if err := s.appendFrame(frame, reserveToo); err != nil {
 		return err
 	}
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	for i := range s.logEnds {
 		s.logEnds[i] = floor
 	}
@@ -39,8 +39,8 @@ func (s *Store) carrySetups() error {
 
 // setupsToCarry returns a frame of the entries above the floor, or nil unless that would free all closed logs at once.
 func (s *Store) setupsToCarry() (frame []byte, floor uint64) {
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	t, closed := &s.tail, len(s.logEnds)
 	switch floor = t.mark.Floor; {
 	case !slices.Contains(s.logs[:closed], s.retireUpTo.Load()), s.current.Load().flushed < floor, len(s.frame) > 0, !t.onlySetupsAboveFloor():

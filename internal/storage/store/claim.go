@@ -49,16 +49,16 @@ func (s *Store) end(c *claim, err error, moved [][]uint32, outputs ...*segment) 
 		}
 	}
 	if err != nil {
-		s.discard(segmentNames(outputs)...)
+		s.folder.discard(segmentNames(outputs)...)
 	}
-	s.lock()
+	s.turn.lock()
 	for _, seg := range c.segments {
 		seg.merging = false
 	}
 	if err == nil {
-		err = s.swapLocked(s.draft(), c.inputs, moved, outputs...)
+		err = s.current.swapLocked(s.current.draft(), c.inputs, moved, outputs...)
 	}
-	s.unlock()
+	s.turn.unlock()
 	if err != nil {
 		return err
 	}

@@ -28,41 +28,41 @@ type cutting struct {
 
 // cut does one step of a cut, and reports whether it did. It begins none of fewer than least segments.
 func (s *Store) cut(least int) (bool, error) {
-	s.lock()
+	s.turn.lock()
 	c := s.cutting
 	switch free := s.longPlaceFreeLocked(); {
 	case free && c == nil:
-		s.unlock()
+		s.turn.unlock()
 		return s.beginCut(least)
 	case !free || c.plan == nil || c.err != nil || c.next == len(c.pieces):
-		s.unlock()
+		s.turn.unlock()
 		return false, nil
 	}
 	first := c.next
 	written := make([]*segment, min((len(c.pieces)+cutSteps-1)/cutSteps, len(c.pieces)-first))
 	c.next, c.running = first+len(written), c.running+1
 	stop, done := s.beginLongLocked()
-	s.unlock()
+	s.turn.unlock()
 
 	defer done()
-	err := s.writeSegments(c.basis, written, func(outputs []io.Writer, like *index.Segment) error {
+	err := s.folder.writeSegments(c.basis, written, func(outputs []io.Writer, like *index.Segment) error {
 		return c.plan.Deal(first, outputs, like, stop)
 	})
-	s.lock()
+	s.turn.lock()
 	copy(c.pieces[first:], written)
-	s.unlock()
+	s.turn.unlock()
 	return s.endStep(c, err)
 }
 
 // endStep ends one of the running steps of a cut, and the cut too if no other is running or will be.
 func (s *Store) endStep(c *cutting, err error) (bool, error) {
-	s.lock()
+	s.turn.lock()
 	c.running, c.err = c.running-1, cmp.Or(c.err, err)
 	last := c.running == 0 && (c.err != nil || c.next == len(c.pieces))
 	if last {
 		s.cutting = nil
 	}
-	s.unlock()
+	s.turn.unlock()
 	if !last {
 		return true, nil
 	}
@@ -80,12 +80,12 @@ func (s *Store) endStep(c *cutting, err error) (bool, error) {
 
 // abandonCut gives up any cut that has begun, and frees its share of the disk as soon as no piece is being written.
 func (s *Store) abandonCut() {
-	s.lock()
+	s.turn.lock()
 	c := s.cutting
 	if c != nil {
 		c.running++
 	}
-	s.unlock()
+	s.turn.unlock()
 	if c != nil {
 		_, _ = s.endStep(c, ErrStopped) // its only error is that one
 	}
@@ -97,7 +97,7 @@ func (s *Store) beginCut(least int) (bool, error) {
 	if len(chosen) == 0 {
 		return false, nil
 	}
-	s.lock()
+	s.turn.lock()
 	now, parts := s.current.Load(), []int(nil)
 	for _, seg := range chosen {
 		if part := now.partOf(seg.Segment); part >= 0 && !seg.merging && !now.unpurged(part) && !now.fenced(part) && now.origins[part].exposing == 0 {
@@ -105,19 +105,19 @@ func (s *Store) beginCut(least int) (bool, error) {
 		}
 	}
 	if s.cutting != nil || len(parts) < len(chosen) {
-		s.unlock()
+		s.turn.unlock()
 		return false, nil
 	}
 	c := &cutting{claim: s.claimLocked(parts), running: 1}
 	s.cutting = c
-	s.unlock()
+	s.turn.unlock()
 
 	plan, err := index.NewCut(c.inputs, regions, s.limits.pieceDocs(c.inputs), s.closed.Load)
-	s.lock()
+	s.turn.lock()
 	if err == nil {
 		c.plan, c.pieces = plan, make([]*segment, plan.Pieces())
 	}
-	s.unlock()
+	s.turn.unlock()
 	return s.endStep(c, err)
 }
 

@@ -95,9 +95,9 @@ func TestACutLosesNothing(t *testing.T) {
 func TestAClaimHoldsOnlyWhatItReads(t *testing.T) {
 	_, s, _ := overlapping(t, rand.New(rand.NewPCG(4, 0)), 3)
 	segments := slices.Clone(s.current.Load().lineup.segments)
-	s.lock()
+	s.turn.lock()
 	c := s.claimLocked([]int{0})
-	s.unlock()
+	s.turn.unlock()
 	defer c.release()
 	_, err := s.mergeOne(func(_ *Snapshot, part int) bool { return part == 2 })
 	if must(t, err); segments[2].refs.Load() != 0 {

@@ -38,21 +38,21 @@ func (s *Store) retryRuined(p *patrol, passed time.Duration) {
 }
 
 // watch has a segment that is not shared yet become suspect at its first bad checksum.
-func (s *Store) watch(seg *segment) {
+func (d *folder) watch(seg *segment) {
 	seg.OnDamage(func() {
 		if !seg.suspect.Swap(true) {
-			s.wake()
+			d.wake()
 		}
 	})
 }
 
 // mend tries to write one suspect segment anew, and returns the outcome as an error. It returns nil if there is none.
 func (s *Store) mend() error {
-	s.lock()
+	s.turn.lock()
 	chosen := s.candidatesLocked(s.current.Load(), func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
 	chosen = slices.DeleteFunc(chosen[:min(1, len(chosen))], func(c candidate) bool { return !s.mayStartLocked(c) })
 	m := s.beginMergeLocked(chosen)
-	s.unlock()
+	s.turn.unlock()
 	if m == nil {
 		return nil
 	}

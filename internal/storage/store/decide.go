@@ -36,14 +36,14 @@ func (s *Store) Propose(b *Batch, epoch, process uint64) (seq uint64, err error)
 		return 0, err
 	}
 	defer s.working.RUnlock()
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	e, err := s.decideLocked(b)
 	if err == nil && len(e.Body) > b.maxEntry() {
 		err = ErrLongEntry
 	}
 	if err != nil {
-		return s.lastLocked(), err
+		return s.tail.last(), err
 	}
 	e.Epoch, e.Process, e.proposed, b.file = epoch, process, true, nil
 	s.addLocked(e)
@@ -71,7 +71,7 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 	if s.overtakenLocked(b) {
 		return nil, ErrOvertaken
 	}
-	if b.offered != nil && b.offered.newAt != s.lastLocked() {
+	if b.offered != nil && b.offered.newAt != s.tail.last() {
 		return nil, ErrMovedOn
 	}
 	d := decision{Batch: b, entry: e, ahead: &s.ahead, clock: cmp.Or(s.ahead.clock, s.current.Load().clock)}
@@ -111,7 +111,7 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 
 // emptyEntryLocked returns a next entry that changes nothing.
 func (s *Store) emptyEntryLocked() *decoded {
-	return &decoded{logged: logged{Entry: entry.Entry{Seq: s.lastLocked() + 1, Kind: kindWrite}}, ids: new(sighting)}
+	return &decoded{logged: logged{Entry: entry.Entry{Seq: s.tail.last() + 1, Kind: kindWrite}}, ids: new(sighting)}
 }
 
 // decision is a batch on its way to being an entry.

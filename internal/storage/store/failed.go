@@ -24,7 +24,7 @@ func (s *Store) skipToLocked(seq uint64, in room) error {
 	if s.Seq() >= seq {
 		return nil
 	}
-	for s.lastLocked() < seq {
+	for s.tail.last() < seq {
 		s.addLocked(s.beginRunLocked(s.emptyEntryLocked()))
 	}
 	return s.offerLocked(in)

@@ -43,11 +43,3 @@ func mustExist(err error) error {
 	}
 	return err
 }
-
-// discard removes files that nothing names, and their spares. The next Open or purge gets those that it cannot.
-func (s *Store) discard(names ...string) {
-	for _, name := range names {
-		_ = s.cfg.FS.Remove(spareOf(name))
-		_ = s.cfg.FS.Remove(name)
-	}
-}

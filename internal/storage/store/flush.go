@@ -39,33 +39,33 @@ func (s *Store) flushFrozen() error {
 	}
 	gone, err := s.flushGone(snap.past, batches.until, live(input) == 0)
 	if err != nil {
-		s.discard(gone.made...)
+		s.folder.discard(gone.made...)
 		return err
 	}
 	var moved []uint32
 	var seg *segment
 	if live(input) > 0 {
-		seg, err = s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) (err error) {
+		seg, err = s.folder.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) (err error) {
 			moved, err = view.Write(w, input.Deleted, like)
 			return err
 		})
 		if err != nil {
-			s.discard(gone.made...)
+			s.folder.discard(gone.made...)
 			return err
 		}
 		defer seg.release()
 	}
 
-	s.lock()
-	defer s.unlock()
-	next := s.draft()
+	s.turn.lock()
+	defer s.turn.unlock()
+	next := s.current.draft()
 	next.flushed = batches.until
 	unneeded := gone.applyTo(&next.past)
-	if err := s.swapLocked(next, []index.Part{input}, [][]uint32{moved}, seg); err != nil {
-		s.retireLocked(gone.made...)
+	if err := s.current.swapLocked(next, []index.Part{input}, [][]uint32{moved}, seg); err != nil {
+		s.folder.retireLocked(gone.made...)
 		return err
 	}
-	s.retireLocked(unneeded...)
+	s.folder.retireLocked(unneeded...)
 	s.dropLogsLocked()
 	s.counters.flushes.Add(1)
 	return nil
@@ -75,7 +75,7 @@ func (s *Store) flushFrozen() error {
 func (s *Store) dropLogsLocked() {
 	flushed := s.current.Load().flushed
 	for len(s.logEnds) > 0 && s.logEnds[0] <= min(flushed, s.tail.mark.Floor) {
-		s.retireLocked(fileName(s.logs[0], logSuffix))
+		s.folder.retireLocked(fileName(s.logs[0], logSuffix))
 		s.logs, s.logEnds = s.logs[1:], s.logEnds[1:]
 	}
 	switch at := slices.Index(s.logs, s.retireUpTo.Load()); {
@@ -106,8 +106,8 @@ func (s *Store) freeze() error {
 		s.logging.Lock()
 		defer s.logging.Unlock()
 	}
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	if s.nextLog != nil {
 		// A refused frame must not outlive the log: the next one has its number, and is empty.
 		if err := s.log.DiscardFailed(); err != nil {
@@ -116,31 +116,17 @@ func (s *Store) freeze() error {
 		s.useLog(s.nextLog)
 		s.nextLog = nil
 	}
-	s.freezeBufferLocked()
+	s.current.freezeBufferLocked()
 	return nil
 }
 
 // logsPileUp reports whether several closed logs wait for the next flush. A log that must be replaced is then closed only after
 // that. On a full disk, each start would otherwise spend a file of the reserve on a purge that cannot go on.
 func (s *Store) logsPileUp() bool {
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	snap := s.current.Load()
 	return len(s.logEnds) > 1 && snap.flushed < s.logEnds[0] && s.logEnds[0] <= snap.seq
-}
-
-func (s *Store) freezeBufferLocked() {
-	next := s.draft()
-	s.freezeBuffer(next)
-	s.publish(next)
-}
-
-// freezeBuffer is freezeBufferLocked for a draft that will be published.
-func (s *Store) freezeBuffer(next *Snapshot) {
-	open := &next.origins[len(next.origins)-1]
-	open.newest, open.until = next.seq, next.seq
-	s.buffer = index.NewBuffer()
-	next.addBuffer(s.buffer)
 }
 
 // prepareLog sets nextLog to an empty log that the catalogue durably lists.
@@ -155,7 +141,7 @@ func (s *Store) createLog() error {
 	if s.nextLog != nil {
 		return nil
 	}
-	file := s.lastFile.Add(1)
+	file := s.folder.nextNumber()
 	name := fileName(file, logSuffix)
 	log, err := commitlog.Create(s.cfg.FS, name)
 	if err == nil {
@@ -164,12 +150,12 @@ func (s *Store) createLog() error {
 		}
 	}
 	if err != nil {
-		s.discard(name)
+		s.folder.discard(name)
 		return err
 	}
 	s.keepSpare(log, name)
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	s.nextLog, s.logs = log, append(s.logs, file)
 	return nil
 }

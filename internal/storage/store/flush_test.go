@@ -15,7 +15,7 @@ import (
 func TestFreezingTwiceLosesNothing(t *testing.T) {
 	for name, freezeAgain := range map[string]func(*Store){
 		"as a writer does":        func(s *Store) { must(t, s.freeze()) },
-		"with two buffers frozen": (*Store).freezeBufferLocked,
+		"with two buffers frozen": func(s *Store) { s.current.freezeBufferLocked() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk, s, m, r := dueForFlush(t)
@@ -35,9 +35,9 @@ func TestALostBufferKeepsItsLog(t *testing.T) {
 	disk, s, m, r := dueForFlush(t)
 	must(t, s.freeze())
 	m.apply(t, s, upserts(r, "later", 3))
-	next := s.draft() // what a bug might do
+	next := s.current.draft() // what a bug might do
 	next.parts, next.origins = slices.Delete(next.parts, 0, 1), slices.Delete(next.origins, 0, 1)
-	s.publish(next)
+	s.current.publish(next)
 	if err := s.flush(); !errors.Is(err, vfs.ErrCorrupt) {
 		t.Fatalf("a flush over a gap: %v", err)
 	}
@@ -47,7 +47,7 @@ func TestALostBufferKeepsItsLog(t *testing.T) {
 func TestASegmentThatLacksRecordsIsNotUsed(t *testing.T) {
 	disk, s, m, _ := dueForFlush(t)
 	must(t, s.freeze())
-	if s.swapLocked(s.draft(), []index.Part{s.current.Load().parts[0]}, nil, nil) == nil {
+	if s.current.swapLocked(s.current.draft(), []index.Part{s.current.Load().parts[0]}, nil, nil) == nil {
 		t.Fatal("a buffer was replaced by nothing")
 	}
 	settle(t, s)

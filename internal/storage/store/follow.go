@@ -74,7 +74,7 @@ func (f *follower) commit() error {
 	if f.entries, f.bytes = nil, 0; len(entries) == 0 {
 		return nil
 	}
-	if !f.full.Load() || slices.ContainsFunc(entries, (*decoded).adds) {
+	if !f.folder.full.Load() || slices.ContainsFunc(entries, (*decoded).adds) {
 		if err := f.makeRoomToFollow(); err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (s *Store) MakeRoom() error {
 		return err
 	}
 	defer s.working.RUnlock()
-	if s.full.Load() {
+	if s.folder.full.Load() {
 		return nil
 	}
 	return s.makeRoomToFollow()

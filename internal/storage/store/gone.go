@@ -165,8 +165,8 @@ func (s *Store) readGone(l goneList) ([]byte, error) {
 	name := fileName(l.file, goneSuffix)
 	list, err := vfs.Load(s.cfg.FS, name, goneFormat)
 	if errors.Is(err, vfs.ErrCorrupt) {
-		since, _ := s.unread.LoadOrStore(l.file, s.wall())
-		if err := vfs.CheckReadable(s.cfg.FS, name); err != nil && s.wall() < since.(record.Time)+unreadTime {
+		since, _ := s.unread.LoadOrStore(l.file, s.Wall())
+		if err := vfs.CheckReadable(s.cfg.FS, name); err != nil && s.Wall() < since.(record.Time)+unreadTime {
 			return nil, err
 		}
 		list, err = vfs.Load(s.cfg.FS, name, goneFormat) // the errors may just have ended
@@ -179,12 +179,12 @@ func (s *Store) readGone(l goneList) ([]byte, error) {
 }
 
 func (s *Store) raiseHorizon(seq uint64) {
-	s.lock()
-	defer s.unlock()
-	next := s.revision()
+	s.turn.lock()
+	defer s.turn.unlock()
+	next := s.current.revision()
 	next.past.horizon = max(next.past.horizon, seq)
-	s.publish(next)
-	s.retireLocked()
+	s.current.publish(next)
+	s.folder.retireLocked()
 }
 
 // flushedGone is what a flush makes of the gone.
@@ -257,10 +257,10 @@ func (s *Store) trimGone(f *flushedGone, horizon uint64) error {
 
 // replaceGone saves a list that ends at last, in place of f.lists[from:to].
 func (s *Store) replaceGone(f *flushedGone, from, to int, list []byte, last uint64, save func(name string, list []byte) error) error {
-	made := []goneList{{s.lastFile.Add(1), uint64(len(list)), last}}
+	made := []goneList{{s.folder.nextNumber(), uint64(len(list)), last}}
 	name := goneNames(made)[0]
 	if err := save(name, list); err != nil {
-		s.discard(name)
+		s.folder.discard(name)
 		return err
 	}
 	f.replaced, f.made = append(f.replaced, goneNames(f.lists[from:to])...), append(f.made, name)
@@ -291,7 +291,7 @@ func (s *Store) saveGoneFromReserve(name string, list []byte) error {
 		err = s.cfg.FS.Rename(name+owedSuffix, name)
 	}
 	if err != nil {
-		s.discard(name + owedSuffix)
+		s.folder.discard(name + owedSuffix)
 		return err
 	}
 	return s.cfg.FS.SyncDir(".")

@@ -51,7 +51,7 @@ func (snap *Snapshot) handOver(fence uint64, until, clock record.Time, expected 
 // AwaitsMerges reports whether some segment is due to be rewritten, which a fence would hold up.
 func (s *Store) AwaitsMerges() bool {
 	snap := s.current.Load()
-	return (snap.wasteful || snap.lineup.unpurged > 0) && !s.full.Load()
+	return (snap.wasteful || snap.lineup.unpurged > 0) && !s.folder.full.Load()
 }
 
 // SettledAtFence reports whether all records from before the fence are in segments that no merge is replacing.
@@ -61,8 +61,8 @@ func (s *Store) SettledAtFence() bool {
 	}
 	defer s.working.RUnlock()
 	s.abandonCut()
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	snap := s.current.Load()
 	for i, o := range snap.origins {
 		if snap.fenced(i) && (o.segment == nil || o.segment.merging) {

@@ -24,8 +24,8 @@ func (op Op) Restricts() bool {
 	return op.Record != nil && property.AccessOf(op.Record) != (property.Access{}) || op.own != nil && (op.own.kind == kindWrite || op.own.kind == kindBatch)
 }
 
-// wall returns the time of day, or zero if the store has no clock.
-func (s *Store) wall() record.Time {
+// Wall returns the time of day, or zero if the store has no clock.
+func (s *Store) Wall() record.Time {
 	if s.cfg.Clock == nil {
 		return 0
 	}
@@ -35,7 +35,7 @@ func (s *Store) wall() record.Time {
 // nextClockLocked returns the archive's clock for the next entry that has one.
 func (s *Store) nextClockLocked() record.Time {
 	if s.cfg.NextClock == nil {
-		return s.wall()
+		return s.Wall()
 	}
 	return max(s.cfg.NextClock(cmp.Or(s.ahead.clock, s.current.Load().clock)), 1)
 }

@@ -29,8 +29,6 @@ func (s *Store) Last() uint64 {
 	return s.tail.last()
 }
 
-func (s *Store) lastLocked() uint64 { return s.tail.last() }
-
 // Add drops the pending entries after keep, makes others pending, and takes the fields of mark that are not zero, but for Shown.
 // It does all of that or, with an error, none. One Sync makes all of it durable.
 func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err error) {
@@ -44,9 +42,9 @@ func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err er
 			return err
 		}
 	}
-	s.lock()
-	defer s.unlock()
-	if keep = min(keep, s.lastLocked()); keep < s.Seq() {
+	s.turn.lock()
+	defer s.turn.unlock()
+	if keep = min(keep, s.tail.last()); keep < s.Seq() {
 		return fmt.Errorf("entry %d is shown, and cannot be dropped", keep+1)
 	}
 	for i, e := range entries {
@@ -74,8 +72,8 @@ func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err er
 // Cover has widen told of the records of each entry that is pending now, or that Add is given later. For a staged write
 // it is given their outlines. It is called with the turn, and so is done, once the entry is shown or dropped.
 func (s *Store) Cover(widen func(records []*record.Record, staged *summary.Outlines) (done func())) {
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	s.widen = widen
 	s.coverLocked(s.tail.pending)
 }
@@ -197,14 +195,14 @@ func (s *Store) sync() error {
 	s.logging.Lock()
 	defer s.logging.Unlock()
 	t := &s.tail
-	s.lock()
+	s.turn.lock()
 	t.mu.Lock()
 	frame, noted, mark, last, unchanged := s.frame, s.noted, t.mark, t.last(), t.synced
 	due := len(frame) > 0 || noted || mark.Epoch != t.durable.Epoch ||
 		s.current.Load().Position().Epoch != 0 && (mark.Shown > t.durable.Shown || mark.Floor > t.durable.Floor)
 	s.frame, s.spareFrame, s.noted, t.syncing = s.spareFrame, nil, false, last
 	t.mu.Unlock()
-	s.unlock()
+	s.turn.unlock()
 	if !due {
 		return nil
 	}
@@ -214,8 +212,8 @@ func (s *Store) sync() error {
 	}
 	err := s.appendFrame(appendMark(frame, written), reserveToo)
 
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	if err != nil {
 		if len(frame) > 0 {
 			s.frame = append(frame, s.frame[min(len(s.frame), 1):]...)

@@ -55,8 +55,8 @@ func (s *Store) beginLongLocked() (stop func() bool, done func()) {
 		return s.closed.Load()
 	}
 	return stop, func() {
-		s.lock()
-		defer s.unlock()
+		s.turn.lock()
+		defer s.turn.unlock()
 		if s.long--; leads {
 			s.longLed.Store(false)
 		}

@@ -88,7 +88,7 @@ func (s *Store) flushIfDue() (bool, error) {
 }
 
 func (s *Store) saveIfDue() (bool, error) {
-	if !s.unsaved.Load() {
+	if !s.folder.unsaved.Load() {
 		return false, nil
 	}
 	return false, s.save()

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"fmt"
 	"io"
-	"slices"
 
 	"tidewater/internal/storage/index"
 )
@@ -11,9 +9,9 @@ import (
 // merge rewrites as one segment those that pick chooses, and reports whether it did,
 // or found one of them damaged, which no later merge then takes.
 func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
-	s.lock()
+	s.turn.lock()
 	m := s.beginMergeLocked(pick(s.candidatesLocked(s.current.Load(), func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 })))
-	s.unlock()
+	s.turn.unlock()
 	if m == nil {
 		return false, nil
 	}
@@ -68,53 +66,12 @@ func (s *Store) rewrite(m *merging, write merger) (err error) {
 	var seg *segment
 	var moved [][]uint32
 	if m.records > 0 {
-		seg, err = s.writeSegment(m.basis, func(w io.Writer, like *index.Segment) (err error) {
+		seg, err = s.folder.writeSegment(m.basis, func(w io.Writer, like *index.Segment) (err error) {
 			moved, err = write(w, m.inputs, like, m.stop)
 			return err
 		})
 	}
 	return s.end(m.claim, err, moved, seg)
-}
-
-// swapLocked publishes the draft with outputs, of which any may be nil, in place of inputs. moved is as in index.Cut.
-// What was deleted from the inputs since the outputs were begun is deleted from those.
-// It changes nothing unless they then have as many records as the inputs do.
-func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32, outputs ...*segment) error {
-	var replaced []string
-	var newest uint64
-	var exposing int
-	late := make([][]uint32, len(outputs))
-	for i, input := range inputs {
-		at := next.partOf(input.Source)
-		if deleted := next.parts[at].Deleted; deleted.Len() > input.Deleted.Len() {
-			index.Follow(late, moved[i], deleted.All())
-		}
-		newest = max(newest, next.origins[at].newest)
-		if next.origins[at].exposing > 1+input.Deleted.Len() { // the outputs have a record that has been hidden since
-			exposing = 1
-		} else if next.origins[at].exposes() {
-			next.hidings++
-		}
-		if old := next.origins[at].segment; old != nil {
-			next.rewritten += uint64(live(input))
-			replaced = append(append(replaced, old.spillFiles()...), fileName(old.file, segmentSuffix))
-		}
-		next.parts, next.origins = slices.Delete(next.parts, at, at+1), slices.Delete(next.origins, at, at+1)
-	}
-	for i, seg := range outputs {
-		if seg != nil {
-			next.addSegment(seg, newest)
-			next.kill(0, late[i]...)
-			next.origins[0].exposing = exposing
-		}
-	}
-	if before, after := s.current.Load().Records(), next.Records(); after != before {
-		s.retireLocked(segmentNames(outputs)...)
-		return fmt.Errorf("a new segment would leave %d of %d records, and was not used", after, before)
-	}
-	s.retireLocked(replaced...)
-	s.publish(next)
-	return nil
 }
 
 // segmentNames returns the names of the files of those segments that are not nil.

@@ -46,10 +46,10 @@ func (s *Store) narrow() (bool, error) {
 	if !slices.ContainsFunc(s.current.Load().origins, origin.exposes) {
 		return false, nil
 	}
-	s.lock()
+	s.turn.lock()
 	snap := s.Snapshot()
 	part := slices.IndexFunc(snap.origins, func(o origin) bool { return o.exposes() && !o.segment.merging && !o.segment.suspect.Load() })
-	s.unlock()
+	s.turn.unlock()
 	defer snap.Release()
 	if part < 0 {
 		return false, nil
@@ -62,14 +62,14 @@ func (s *Store) narrow() (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	s.lock()
-	defer s.unlock()
-	next := s.draft()
+	s.turn.lock()
+	defer s.turn.unlock()
+	next := s.current.draft()
 	if at := next.partOf(o.segment.Segment); at >= 0 && next.origins[at].narrowed.exposing < o.exposing {
 		next.origins[at].narrowed = narrowed{outlines, o.exposing}
 		next.hidings++
-		s.publish(next)
-		s.unsaved.Store(true)
+		s.current.publish(next)
+		s.folder.unsaved.Store(true)
 	}
 	return true, nil
 }

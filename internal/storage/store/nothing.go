@@ -6,8 +6,8 @@ func (s *Store) ProposeNothing(epoch, process uint64) (seq uint64, err error) {
 		return 0, err
 	}
 	defer s.working.RUnlock()
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	if s.mustWaitLocked(new(Batch)) {
 		return 0, ErrWait
 	}

@@ -41,7 +41,7 @@ func (s *Store) prepareOffer(o *Offer) (*Batch, error) {
 		return nil, err
 	}
 	file, err := s.stageSegment(func(snap *Snapshot) (*segment, error) {
-		return s.writeSegment(basis{era: snap.era}, func(w io.Writer, _ *index.Segment) error { return o.Fill(w) })
+		return s.folder.writeSegment(basis{era: snap.era}, func(w io.Writer, _ *index.Segment) error { return o.Fill(w) })
 	})
 	if err != nil {
 		return nil, err

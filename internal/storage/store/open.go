@@ -30,11 +30,10 @@ func newStore(cfg Config, l limits) *Store {
 	if cfg.Process == 0 {
 		cfg.Process = rand.Uint64() | 1
 	}
-	s := &Store{cfg: cfg, limits: l, leading: make(chan struct{}, 1), turn: make(chan struct{}, 1), buffer: index.NewBuffer()}
+	s := &Store{cfg: cfg, limits: l, leading: make(chan struct{}, 1), turn: make(turn, 1)}
 	s.shelves = shelf.NewClient(cmp.Or(cfg.Shelves, shelf.Isolated()))
-	empty := &Snapshot{archive: cfg.Archive, shelves: s.shelves}
-	empty.addBuffer(s.buffer)
-	s.publish(empty)
+	s.folder = &folder{fs: cfg.FS, wake: s.wake}
+	s.current = newCurrent(&Snapshot{archive: cfg.Archive, shelves: s.shelves}, &s.limits, s.folder)
 	return s
 }
 
@@ -50,7 +49,7 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
-	s.numberAfter(names)
+	s.folder.numberAfter(names)
 	if err := s.load(c); err != nil {
 		return err
 	}
@@ -66,7 +65,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	if c.released {
-		s.unsaved.Store(true)
+		s.folder.unsaved.Store(true)
 	}
 	if r.mark.Note != nil && s.cfg.Clock != nil { // the files may be a fresh copy of the other machine's
 		s.foreign.forget(s.cfg.Clock().Mono)
@@ -77,9 +76,9 @@ func (s *Store) recover() error {
 	if cutShort, err := exists(s.cfg.FS, salvaging); err != nil {
 		return err
 	} else if cutShort {
-		return s.setAside(unused)
+		return s.folder.setAside(unused)
 	}
-	s.discard(unused...)
+	s.folder.discard(unused...)
 	return nil
 }
 
@@ -99,16 +98,9 @@ func (s *Store) unusedLocked(names []string) []string {
 	})
 }
 
-// numberAfter has new files numbered after those in names.
-func (s *Store) numberAfter(names []string) {
-	for _, name := range names {
-		s.lastFile.Store(max(s.lastFile.Load(), fileNumber(name)))
-	}
-}
-
 // load publishes the catalogue's segments.
 func (s *Store) load(c *catalogue) (err error) {
-	next := s.draft()
+	next := s.current.draft()
 	if next.shelved, err = c.loadShelved(s.cfg.FS); err != nil {
 		return err
 	}
@@ -128,13 +120,13 @@ func (s *Store) load(c *catalogue) (err error) {
 			return err
 		}
 		defer seg.release()
-		s.watch(seg)
+		s.folder.watch(seg)
 		next.addSegment(seg, listed.newest)
 		if next.parts[0].Deleted = spilled.With(listed.recent...); listed.exposing {
 			next.origins[0].exposing = 1
 		}
 	}
-	s.publish(next)
+	s.current.publish(next)
 	return nil
 }
 
@@ -179,7 +171,7 @@ func (s *Store) reopen(e *decoded) error {
 		if err != nil {
 			return err
 		}
-		s.watch(seg)
+		s.folder.watch(seg)
 		s.stage.add(&stagedFile{Staged: e.staged, seg: seg})
 		if err := s.attach(e, seg); err != nil {
 			return err
@@ -218,7 +210,7 @@ func (s *Store) unloadReplayed() {
 	if s.current.Load().openBuffer().Bytes() < backlogFactor*s.limits.backlog {
 		return
 	}
-	for s.freezeBufferLocked(); s.current.Load().frozen() >= 0 && s.flushFrozen() == nil; {
+	for s.current.freezeBufferLocked(); s.current.Load().frozen() >= 0 && s.flushFrozen() == nil; {
 	}
 }
 

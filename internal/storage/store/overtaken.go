@@ -26,8 +26,8 @@ func (f *foreign) forget(at time.Duration) {
 
 // RefuseArrivedBy has every batch refused whose request may have arrived by a time on the monotonic clock.
 func (s *Store) RefuseArrivedBy(at time.Duration) {
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	s.foreign.forget(at)
 }
 

@@ -96,9 +96,9 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 func (s *Store) scrubBeside(seg *segment) error {
 	s.saving.Lock() // so that the file stays
 	defer s.saving.Unlock()
-	s.lock()
+	s.turn.lock()
 	file, current := seg.spilled, s.current.Load().partOf(seg.Segment) >= 0
-	s.unlock()
+	s.turn.unlock()
 	if !current {
 		return nil
 	}
@@ -121,10 +121,10 @@ func (s *Store) scrubBeside(seg *segment) error {
 
 // respill has a segment's damaged list of deletions written anew.
 func (s *Store) respill(seg *segment, cause error) error {
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	seg.respill = true
-	s.retireLocked()
+	s.folder.retireLocked()
 	s.wake()
 	return rewritten(cause)
 }
@@ -138,8 +138,8 @@ func (s *Store) scrubLogs() error {
 		name := fileName(c.logs[i], logSuffix)
 		err, spared = checkLiveLog(s.cfg.FS, name), spared && checkLiveLog(s.cfg.FS, spareOf(name)) == nil
 	}
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	if err != nil || !spared || !s.log.HasSpare() {
 		s.retireLogsLocked() // which saves the catalogue too
 	}

@@ -94,9 +94,9 @@ func (s *Store) Purge(upTo uint64, stop func() bool) error {
 	if err := RequestPurge(s.cfg.FS, upTo); err != nil {
 		return err
 	}
-	s.lock()
+	s.turn.lock()
 	settled := s.tail.onlySetupsAboveFloor()
-	s.unlock()
+	s.turn.unlock()
 	if !settled {
 		return errors.New("the log has writes that the archive's other machine may still need: start both, and the purge will go on")
 	}
@@ -150,15 +150,15 @@ func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
 	purged, upTo := s.hiddenGone.beforePurge(s, upTo)
 	s.bulking.Lock() // every batch that has borrowed an old book is then staged
 	defer s.bulking.Unlock()
-	s.lock()
-	defer s.unlock()
-	next := s.draft()
+	s.turn.lock()
+	defer s.turn.unlock()
+	next := s.current.draft()
 	next.era++
 	next.past.purged = purged
 	next.past.horizon = max(next.past.horizon, min(next.past.lastGone(), upTo)) // so the next flush removes them
-	s.publish(next)
+	s.current.publish(next)
 	s.retireLogsLocked()
-	return s.lastFile.Load()
+	return s.folder.lastFile.Load()
 }
 
 // retireLogsLocked has Maintain replace every log that there is now.
@@ -212,11 +212,11 @@ func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 	if err = s.removeUnused(lastOldFile); err != nil {
 		return false, err
 	}
-	s.lock()
-	next := s.revision()
+	s.turn.lock()
+	next := s.current.revision()
 	next.purges++
-	s.publish(next)
-	s.unlock()
+	s.current.publish(next)
+	s.turn.unlock()
 	err = unlessAbsent(dir.Rename(purgeBegun, purgeDone)) // as after one that failed, and took effect
 	return err == nil, err
 }
@@ -228,11 +228,11 @@ func (s *Store) removeUnused(lastOldFile uint64) error {
 	defer s.saving.Unlock()
 	dir := s.cfg.FS
 	names, err := dir.List(".")
-	s.lock()
+	s.turn.lock()
 	names = slices.DeleteFunc(s.unusedLocked(names), func(name string) bool {
-		return IsMarker(name) || fileNumber(name) > lastOldFile || slices.Contains(s.garbage, originalOf(name))
+		return IsMarker(name) || fileNumber(name) > lastOldFile || s.folder.isGarbageLocked(originalOf(name))
 	})
-	s.unlock()
+	s.turn.unlock()
 	for _, name := range names {
 		err = errors.Join(err, unlessAbsent(dir.Remove(name)))
 	}

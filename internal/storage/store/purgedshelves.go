@@ -15,8 +15,8 @@ import (
 
 func (s *Store) followPurgeOfShelves(p *patrol) {
 	if done := s.Shelved().PurgeDone; done != p.shelvesPurged {
-		s.lock()
-		defer s.unlock()
+		s.turn.lock()
+		defer s.turn.unlock()
 		p.shelvesPurged = done
 		s.retireLogsLocked()
 	}

@@ -1,11 +1,6 @@
 package store
 
-import (
-	"errors"
-
-	"tidewater/internal/base/vfs"
-	"tidewater/internal/storage/index"
-)
+import "tidewater/internal/storage/index"
 
 // A segment is outdated if its format is an earlier one, or it lacks a section that this version derives from the records, or
 // has one that another version derived. It answers rightly all the same, but slowly. Any merge
@@ -37,36 +32,4 @@ func (s *Store) Outdated() (records int64) {
 func (s *Store) outdated(part index.Part) bool {
 	seg, ok := part.Source.(*index.Segment)
 	return ok && seg.Outdated()
-}
-
-// spiller has the index.Output.Spill of a new segment. Its scratch files lose their names as soon as
-// they are mapped. They are numbered, so the next Open removes any that a crash leaves.
-type spiller struct {
-	store  *Store
-	mapped []vfs.Mapping
-}
-
-func (s *spiller) Spill(data []byte) ([]byte, error) {
-	dir, name := s.store.cfg.FS, fileName(s.store.lastFile.Add(1), ".scratch")
-	f, err := dir.Create(name)
-	if err != nil {
-		return nil, err
-	}
-	defer s.store.discard(name)
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Close()); err != nil {
-		return nil, err
-	}
-	mapping, err := dir.Map(name)
-	if err != nil {
-		return nil, err
-	}
-	s.mapped = append(s.mapped, mapping)
-	return mapping.Bytes(), nil
-}
-
-func (s *spiller) close() {
-	for _, mapping := range s.mapped {
-		_ = mapping.Close() // unmapping fails only for a range that was never mapped
-	}
 }

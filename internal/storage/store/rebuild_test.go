@@ -173,11 +173,11 @@ func TestRebuildSpillsLongTextToDisk(t *testing.T) {
 		}
 		return nil
 	})
-	if _, err := s.writeSegment(snap.basis(), mend); !errors.Is(err, syscall.ENOSPC) || !slices.Equal(disk.Names(), before) {
+	if _, err := s.folder.writeSegment(snap.basis(), mend); !errors.Is(err, syscall.ENOSPC) || !slices.Equal(disk.Names(), before) {
 		t.Fatalf("with no room to spill: %v, and the files %v", err, disk.Names())
 	}
 	disk.SetHook(nil)
-	seg, err := s.writeSegment(snap.basis(), mend)
+	seg, err := s.folder.writeSegment(snap.basis(), mend)
 	must(t, err)
 	defer seg.release()
 	if !bytes.Equal(seg.mapping.Bytes(), snap.origins[0].segment.mapping.Bytes()) || len(disk.Names()) != len(before)+1 {

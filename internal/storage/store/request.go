@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf/layout"
 )
 
@@ -107,6 +106,3 @@ func (s *Store) Dismiss(w Wish, r Request) error {
 func (w Wish) Withdraw(dir vfs.FS) error {
 	return errors.Join(unlessAbsent(dir.Remove(string(w))), dir.SyncDir("."))
 }
-
-// Wall returns the time of day, or zero for a store with no clock.
-func (s *Store) Wall() record.Time { return s.wall() }

@@ -18,7 +18,7 @@ const leastRuns = 8
 // word, and 200 more for each distinct one. So many words are indexed in runs, each to a file of its own, which are then merged.
 func (s *Store) writeRecords(b basis, records []*record.Record) (*segment, error) {
 	write := func(run []*record.Record, first *index.Segment) (*segment, error) {
-		return s.writeSegment(b, func(w io.Writer, like *index.Segment) error {
+		return s.folder.writeSegment(b, func(w io.Writer, like *index.Segment) error {
 			_, err := index.Write(w, run, cmp.Or(first, like))
 			return err
 		})
@@ -37,11 +37,11 @@ func (s *Store) writeRecords(b basis, records []*record.Record) (*segment, error
 		if err != nil {
 			return nil, err
 		}
-		defer s.discard(fileName(seg.file, segmentSuffix))
+		defer s.folder.discard(fileName(seg.file, segmentSuffix))
 		defer seg.release()
 		parts, first = append(parts, index.Part{Source: seg.Segment}), cmp.Or(first, seg.Segment)
 	}
-	return s.writeSegment(b, func(w io.Writer, _ *index.Segment) error {
+	return s.folder.writeSegment(b, func(w io.Writer, _ *index.Segment) error {
 		_, err := index.Merge(w, parts, first, func() bool { return false })
 		return err
 	})

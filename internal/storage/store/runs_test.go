@@ -37,8 +37,8 @@ func TestABulkThatIsIndexedInRunsIsAllOrNothingAndLeavesOneSegment(t *testing.T)
 		must(t, err)
 		if wantState(t, s, whole); steps < failAt {
 			segments := slices.DeleteFunc(disk.Names(), func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
-			if len(segments) != 1 || s.lastFile.Load() <= leastRuns {
-				t.Errorf("of %d files, it left %s", s.lastFile.Load(), segments)
+			if len(segments) != 1 || s.folder.lastFile.Load() <= leastRuns {
+				t.Errorf("of %d files, it left %s", s.folder.lastFile.Load(), segments)
 			}
 			return
 		}

@@ -67,12 +67,12 @@ func salvage(dir vfs.FS, shelves shelf.Access, mayLose bool, announce func(loses
 	s := &salvager{Store: newStore(Config{FS: dir}, standardLimits), access: shelves, mayLose: mayLose, damage: damage, listed: c.segments}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	names = append(names, c.files()...) // a lost file's number is not used again
-	s.numberAfter(names)
+	s.folder.numberAfter(names)
 	if err = s.read(c); err == nil && announce != nil {
 		err = announce(s.loses)
 	}
 	if err != nil {
-		s.discard(s.made...)
+		s.folder.discard(s.made...)
 		return nil, err
 	}
 	return s.damage, s.restart(names)
@@ -114,14 +114,14 @@ func (s *salvager) read(c *catalogue) error {
 	}
 	// The log is no longer one that a leader made, so it ends with what can be shown, and no earlier position is in it.
 	err = s.lose(r.show(math.MaxUint64))
-	next := s.revision()
+	next := s.current.revision()
 	if err == nil {
 		err = s.killDoubtful(next)
 	}
 	epoch := next.Position().Epoch
 	next.runs = s.newHistory(epoch)
 	next.noteLoss()
-	s.publish(next)
+	s.current.publish(next)
 	s.tail.close()
 	s.tail.mark = entry.Mark{Epoch: epoch, Floor: next.seq, Shown: next.seq, Note: r.mark.Note}
 	s.tail.durable = s.tail.mark
@@ -249,7 +249,7 @@ func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
 	if part.Deleted = part.Deleted.With(lost...); live(part) == 0 {
 		return listedSegment{}, nil
 	}
-	mended, err := s.writeSegment(s.current.Load().basis(), func(w io.Writer, like *index.Segment) error {
+	mended, err := s.folder.writeSegment(s.current.Load().basis(), func(w io.Writer, like *index.Segment) error {
 		_, err := index.Mend(w, []index.Part{part}, like, nil)
 		return err
 	})
@@ -274,7 +274,7 @@ func (s *salvager) lendBooks(to *index.Segment) {
 // restart saves what the store now shows as segments and a log of the entries above the floor,
 // and sets aside whichever of names that leaves out.
 func (s *Store) restart(names []string) error {
-	for s.freezeBufferLocked(); s.current.Load().frozen() >= 0; {
+	for s.current.freezeBufferLocked(); s.current.Load().frozen() >= 0; {
 		if err := s.flushFrozen(); err != nil {
 			return err
 		}
@@ -300,7 +300,7 @@ func (s *Store) restart(names []string) error {
 		return err
 	}
 	s.restage(names)
-	return s.setAside(s.unusedLocked(names))
+	return s.folder.setAside(s.unusedLocked(names))
 }
 
 // salvaging is an empty file that exists while a salvage may have given up files that it has not yet set aside.
@@ -308,8 +308,8 @@ func (s *Store) restart(names []string) error {
 const salvaging = "salvaging"
 
 // setAside ends a salvage.
-func (s *Store) setAside(names []string) error {
-	dir := s.cfg.FS
+func (d *folder) setAside(names []string) error {
+	dir := d.fs
 	for _, name := range names {
 		if err := unlessAbsent(dir.Rename(name, AsidePrefix+name)); err != nil {
 			return err

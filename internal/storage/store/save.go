@@ -11,11 +11,9 @@ func (s *Store) save() error {
 		return err
 	}
 
-	s.lock()
-	c, garbage, shelved := s.catalogueLocked(), s.garbage, s.current.Load().shelved
-	s.garbage = nil
-	s.unsaved.Store(false)
-	s.unlock()
+	s.turn.lock()
+	c, garbage, shelved := s.catalogueLocked(), s.folder.takeGarbageLocked(), s.current.Load().shelved
+	s.turn.unlock()
 
 	replaced, err := s.saveShelved(c, shelved)
 	if garbage = append(garbage, replaced...); err == nil {
@@ -25,20 +23,14 @@ func (s *Store) save() error {
 		err = c.saveAs(s.cfg.FS, spareOf(catalogueName))
 	}
 	if err != nil {
-		s.lock()
-		s.retireLocked(garbage...)
-		s.unlock()
+		s.turn.lock()
+		s.folder.retireLocked(garbage...)
+		s.turn.unlock()
 		return err
 	}
 	s.released.Store(false)
-	s.discard(garbage...)
+	s.folder.discard(garbage...)
 	return nil
-}
-
-// retireLocked notes that the catalogue is out of date, and which files go with it.
-func (s *Store) retireLocked(names ...string) {
-	s.garbage = append(s.garbage, names...)
-	s.unsaved.Store(true)
 }
 
 func (s *Store) catalogueLocked() *catalogue {
@@ -66,32 +58,32 @@ func (snap *Snapshot) listed(part int) bool {
 // stays small however many records were ever deleted, and from however many segments.
 func (s *Store) spill() error {
 	for {
-		s.lock()
+		s.turn.lock()
 		snap := s.current.Load()
 		at := s.nextSpillLocked(snap)
 		if at < 0 {
-			s.unlock()
+			s.turn.unlock()
 			return nil
 		}
 		seg := snap.origins[at].segment
 		covered := len(seg.recent)
-		s.unlock()
+		s.turn.unlock()
 
-		file := s.lastFile.Add(1)
+		file := s.folder.nextNumber()
 		name := fileName(file, deletedSuffix)
 		if err := saveDeleted(s.cfg.FS, file, snap.parts[at].Deleted); err != nil {
-			s.discard(name)
+			s.folder.discard(name)
 			return err
 		}
 
-		s.lock()
+		s.turn.lock()
 		if s.current.Load().partOf(seg.Segment) < 0 { // merged away meanwhile
-			s.retireLocked(name)
+			s.folder.retireLocked(name)
 		} else {
-			s.retireLocked(seg.spillFiles()...)
+			s.folder.retireLocked(seg.spillFiles()...)
 			seg.spilled, seg.recent, seg.respill = file, slices.Clone(seg.recent[covered:]), false
 		}
-		s.unlock()
+		s.turn.unlock()
 	}
 }
 

@@ -100,45 +100,45 @@ func (snap *Snapshot) basis() basis {
 }
 
 // writeSegment makes a durable segment that nothing names yet. The caller releases it.
-func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment) error) (*segment, error) {
+func (d *folder) writeSegment(b basis, fill func(w io.Writer, like *index.Segment) error) (*segment, error) {
 	var like *index.Segment
 	if b.like != nil {
 		like = b.like.Segment
 	}
-	file := s.lastFile.Add(1)
+	file := d.nextNumber()
 	name := fileName(file, segmentSuffix)
 	draft := name
 	if b.shipped {
 		draft = fileName(file, shippedSuffix)
 	}
-	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
-		scratch := spiller{store: s}
+	size, err := writeSynced(d.fs, draft, name, func(w io.Writer) error {
+		scratch := spiller{folder: d}
 		defer scratch.close()
 		return fill(&index.Output{Writer: w, Horizon: b.horizon, Clock: b.clock, IsRun: b.isRun, Spill: scratch.Spill}, like)
 	})
-	s.full.Store(vfs.NoRoom(err))
+	d.full.Store(vfs.NoRoom(err))
 	var seg *segment
 	if err == nil {
-		seg, err = openSegment(s.cfg.FS, file, size)
+		seg, err = openSegment(d.fs, file, size)
 	}
 	if err != nil {
-		s.discard(slices.Compact([]string{draft, name})...)
+		d.discard(slices.Compact([]string{draft, name})...)
 		return nil, fmt.Errorf("write segment %s: %w", name, err)
 	}
 	seg.era = b.era
-	s.watch(seg)
+	d.watch(seg)
 	return seg, nil
 }
 
 // writeSegments is writeSegment for as many as into has room for, which are filled together. The caller releases those
 // that are not nil, and after an error removes them too.
-func (s *Store) writeSegments(b basis, into []*segment, fill func(outputs []io.Writer, like *index.Segment) error) error {
+func (d *folder) writeSegments(b basis, into []*segment, fill func(outputs []io.Writer, like *index.Segment) error) error {
 	var next func(outputs []io.Writer, like *index.Segment) error
 	next = func(outputs []io.Writer, like *index.Segment) (err error) {
 		if len(outputs) == len(into) {
 			return fill(outputs, like)
 		}
-		into[len(outputs)], err = s.writeSegment(b, func(w io.Writer, like *index.Segment) error { return next(append(outputs, w), like) })
+		into[len(outputs)], err = d.writeSegment(b, func(w io.Writer, like *index.Segment) error { return next(append(outputs, w), like) })
 		return err
 	}
 	return next(nil, nil)
@@ -163,4 +163,36 @@ func writeSynced(fs vfs.FS, draft, name string, fill func(io.Writer) error) (siz
 		return 0, err
 	}
 	return size, fs.SyncDir(".")
+}
+
+// spiller has the index.Output.Spill of a new segment. Its scratch files lose their names as soon as
+// they are mapped. They are numbered, so the next Open removes any that a crash leaves.
+type spiller struct {
+	folder *folder
+	mapped []vfs.Mapping
+}
+
+func (s *spiller) Spill(data []byte) ([]byte, error) {
+	dir, name := s.folder.fs, fileName(s.folder.nextNumber(), ".scratch")
+	f, err := dir.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	defer s.folder.discard(name)
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return nil, err
+	}
+	mapping, err := dir.Map(name)
+	if err != nil {
+		return nil, err
+	}
+	s.mapped = append(s.mapped, mapping)
+	return mapping.Bytes(), nil
+}
+
+func (s *spiller) close() {
+	for _, mapping := range s.mapped {
+		_ = mapping.Close() // unmapping fails only for a range that was never mapped
+	}
 }

@@ -93,7 +93,7 @@ func (s *Store) showShelving(next *Snapshot, e entry.Entry) error {
 	}
 	switch c.Step {
 	case layout.Fence:
-		s.freezeBuffer(next)
+		s.current.freezeBuffer(next)
 	case layout.HandOver:
 		left, err := next.handOver(c.Fence, c.Until, c.Clock, func(left int64) bool { return catalogued || s.gaps || left == c.Records() })
 		if errors.Is(err, layout.ErrMisfit) {
@@ -103,7 +103,7 @@ func (s *Store) showShelving(next *Snapshot, e entry.Entry) error {
 	case layout.Lose:
 		next.noteLoss()
 	case layout.Forget: // files go now, so damage to the log must not bring back a table that names them
-		s.unsaved.Store(true)
+		s.folder.unsaved.Store(true)
 	case layout.EndPurge:
 		next.purges++
 	case layout.Outline:

@@ -45,15 +45,15 @@ func (s *Store) saveShelved(c *catalogue, t *layout.Table) (garbage []string, _ 
 		}
 		return nil, nil
 	}
-	c.shelved = savedTable{s.lastFile.Add(1), t}
+	c.shelved = savedTable{s.folder.nextNumber(), t}
 	name := c.shelved.names()[0]
 	if err := c.shelved.save(s.cfg.FS, name); err != nil {
-		s.discard(name)
+		s.folder.discard(name)
 		return nil, err
 	}
 	_ = c.shelved.save(s.cfg.FS, spareOf(name)) // the scrub notices one that is missing
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	s.shelved = c.shelved
 	return old.names(), nil
 }
@@ -82,10 +82,10 @@ func (s *Store) scrubShelved() error {
 	for _, name := range s.shelved.names() {
 		_, err := vfs.Load(s.cfg.FS, name, shelvedFormat)
 		if err != nil || !equalsSpare(s.cfg.FS, name) {
-			s.lock()
+			s.turn.lock()
 			s.shelved.table = nil
-			s.retireLocked()
-			s.unlock()
+			s.folder.retireLocked()
+			s.turn.unlock()
 		}
 		if err != nil {
 			return rewritten(mustExist(err))

@@ -16,8 +16,8 @@ func (s *Store) Show(seq uint64) error {
 	}
 	defer s.working.RUnlock()
 	defer s.wakeIfDue()
-	s.lock()
-	defer s.unlock()
+	s.turn.lock()
+	defer s.turn.unlock()
 	return s.showLocked(seq)
 }
 
@@ -30,10 +30,10 @@ func (s *Store) showLocked(seq uint64) (err error) {
 		case e.seg != nil:
 			err = s.showStagedLocked(e)
 		case effects[e.Kind] != nil:
-			next := s.draft()
+			next := s.current.draft()
 			s.passLocked(next, e)
 			if err = effects[e.Kind](s, next, e.Entry); err == nil {
-				s.publish(next)
+				s.current.publish(next)
 			}
 		default:
 			n = s.fitInBufferLocked(due)
@@ -64,7 +64,7 @@ func (s *Store) passLocked(next *Snapshot, e *decoded) {
 func (s *Store) fitInBufferLocked(due []*decoded) (n int) {
 	held := s.current.Load().openBuffer().Len()
 	if held > 0 && held+len(due[0].changes) > s.limits.segment {
-		s.freezeBufferLocked()
+		s.current.freezeBufferLocked()
 		held = 0
 	}
 	clock := s.current.Load().clock
@@ -94,13 +94,13 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 	var added bool
 	var killed []place
 	var narrowed []replacement
-	next, buffer := s.revision(), len(base.parts)-1
+	next, buffer := s.current.revision(), len(base.parts)-1
 	if err := s.killShelved(next, entries...); err != nil {
 		return err
 	}
 	for _, e := range entries {
 		found := e.ids.places
-		s.buffer.Begin(e.Seq)
+		s.current.buffer.Begin(e.Seq)
 		for _, c := range e.changes {
 			var old place
 			if e.kills(c) {
@@ -116,7 +116,7 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 			s.lately.note(next, c)
 			var now place
 			if c.record != nil {
-				now, added = place{buffer, s.buffer.Add(c.record), true}, true
+				now, added = place{buffer, s.current.buffer.Add(c.record), true}, true
 			}
 			if touched != nil {
 				touched[c.id] = now
@@ -125,7 +125,7 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 		s.passLocked(next, e)
 	}
 	if added {
-		next.parts[buffer].Source = s.buffer.View()
+		next.parts[buffer].Source = s.current.buffer.View()
 	}
 	if len(killed) > 0 {
 		next.remove(byPart(killed))
@@ -133,7 +133,7 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 	for part := range next.hiddenByWrites(base.parts, narrowed) {
 		next.noteHidden(part)
 	}
-	s.publish(next)
+	s.current.publish(next)
 	return nil
 }
 
@@ -150,7 +150,7 @@ func (s *Store) showStagedLocked(e *decoded) error {
 		return err
 	}
 	s.noteBulk(e.seg)
-	next := s.draft()
+	next := s.current.draft()
 	if err := s.killShelved(next, e); err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (s *Store) showStagedLocked(e *decoded) error {
 		next.noteHidden(part)
 	}
 	next.addSegment(e.seg, next.seq)
-	s.publish(next)
+	s.current.publish(next)
 	return nil
 }
 
@@ -172,7 +172,7 @@ func (s *Store) showStagedLocked(e *decoded) error {
 func (s *Store) leaveStage(e *decoded) {
 	for _, f := range s.stage.take(func(f *stagedFile) bool { return f.seg == e.seg }) {
 		if f.seg.release(); f.tagged {
-			s.discard(f.tag())
+			s.folder.discard(f.tag())
 		}
 	}
 	s.unstage(func(f *stagedFile) bool { return f.free && f.epoch < e.Epoch && !s.cfg.ShowsPending })

@@ -37,8 +37,8 @@ func sightingOf(ops []Op) *sighting {
 }
 
 // look moves a sighting to the current snapshot and tries the conditions of its ops, without the turn.
-func (s *Store) look(ids *sighting, ops []Op) error {
-	snap := s.Snapshot()
+func (c *current) look(ids *sighting, ops []Op) error {
+	snap := c.hold()
 	defer snap.Release()
 	if err := ids.moveTo(snap); err != nil {
 		return err

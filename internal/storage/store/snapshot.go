@@ -69,14 +69,7 @@ type origin struct {
 }
 
 // Snapshot returns the current state, which the caller releases.
-func (s *Store) Snapshot() *Snapshot {
-	for {
-		snap := s.current.Load()
-		if n := snap.refs.Load(); n > 0 && snap.refs.CompareAndSwap(n, n+1) {
-			return snap
-		}
-	}
-}
+func (s *Store) Snapshot() *Snapshot { return s.current.hold() }
 
 // Release ends the use of the snapshot.
 func (snap *Snapshot) Release() {
@@ -90,35 +83,6 @@ func (snap *Snapshot) eachSegment(do func(*segment)) {
 		if o.segment != nil {
 			do(o.segment)
 		}
-	}
-}
-
-// draft returns a copy of the current snapshot to change and publish, under the turn.
-func (s *Store) draft() *Snapshot {
-	next := s.revision()
-	next.origins, next.lineup = slices.Clone(next.origins), nil
-	return next
-}
-
-// revision is a draft in which only records are added to the buffer or deleted.
-func (s *Store) revision() *Snapshot {
-	cur := s.current.Load()
-	return &Snapshot{
-		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era, purges: cur.purges,
-		clock: cur.clock, hidings: cur.hidings, shelvesExpose: cur.shelvesExpose, senders: cur.senders, tokens: cur.tokens,
-		runs: cur.runs, past: cur.past, parts: slices.Clone(cur.parts), origins: cur.origins, lineup: cur.lineup, wasteful: cur.wasteful, shelved: cur.shelved, shelves: cur.shelves,
-	}
-}
-
-func (s *Store) publish(next *Snapshot) {
-	if next.lineup == nil {
-		next.lineup, next.wasteful = newLineup(next, s.limits), slices.ContainsFunc(next.parts, wasteful)
-	}
-	next.readers = readersOf(next)
-	next.lineup.refs.Add(1)
-	next.refs.Store(1)
-	if old := s.current.Swap(next); old != nil {
-		old.Release()
 	}
 }
 

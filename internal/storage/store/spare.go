@@ -66,12 +66,12 @@ func (s *Store) noteSpares(names []string) {
 		}
 	})
 	if !equalsSpare(s.cfg.FS, catalogueName) {
-		s.unsaved.Store(true)
+		s.folder.unsaved.Store(true)
 	}
 	for _, name := range s.shelved.names() {
 		if !equalsSpare(s.cfg.FS, name) { // the next save then writes both anew
 			s.shelved.table = nil
-			s.unsaved.Store(true)
+			s.folder.unsaved.Store(true)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (st *stage) giveBack(e *decoded) {
 // unstage removes some staged files from the disk.
 func (s *Store) unstage(wanted func(*stagedFile) bool) {
 	for _, f := range s.stage.take(wanted) {
-		s.discard(f.names()...)
+		s.folder.discard(f.names()...)
 		f.seg.release()
 	}
 }
@@ -121,7 +121,7 @@ func (s *Store) stageRecords(ops []Op) (*stagedFile, error) {
 // stageCopy stages and checks a segment of the other machine's. An urgent one, which deletes wait behind, may draw on the reserve.
 func (s *Store) stageCopy(content []byte, urgent bool) (*stagedFile, error) {
 	file, err := s.stageSegment(func(snap *Snapshot) (*segment, error) {
-		return s.writeSegment(basis{era: snap.era, shipped: urgent}, func(w io.Writer, _ *index.Segment) error {
+		return s.folder.writeSegment(basis{era: snap.era, shipped: urgent}, func(w io.Writer, _ *index.Segment) error {
 			_, err := w.Write(content)
 			return err
 		})
@@ -241,7 +241,7 @@ func (s *Store) restage(names []string) {
 		}
 		var err error
 		if found.seg, err = openSegment(s.cfg.FS, number, found.Size); err == nil { // or else its entry calls for a refill
-			s.watch(found.seg)
+			s.folder.watch(found.seg)
 			s.stage.add(found)
 		}
 	}
@@ -279,5 +279,5 @@ func (s *Store) attach(e *decoded, seg *segment) error {
 	}); err != nil {
 		return err
 	}
-	return s.look(e.ids, nil)
+	return s.current.look(e.ids, nil)
 }

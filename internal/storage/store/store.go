@@ -95,14 +95,10 @@ type Store struct {
 	cfg        Config
 	limits     limits
 	shelves    *shelf.Client
-	gaps       bool                     // it is being salvaged, so entries may be missing
-	catalogued uint64                   // the last entry that the catalogue showed when the store was opened
-	current    atomic.Pointer[Snapshot] // replaced only with the turn
-	lastFile   atomic.Uint64
+	gaps       bool         // it is being salvaged, so entries may be missing
+	catalogued uint64       // the last entry that the catalogue showed when the store was opened
 	logSize    atomic.Int64 // of the log being written
-	unsaved    atomic.Bool  // the catalogue on disk may be out of date
 	closed     atomic.Bool
-	full       atomic.Bool              // the last segment to be written found no room
 	longLed    atomic.Bool              // one of the long merges does not give way
 	uncut      atomic.Pointer[cutState] // the last in which no cut was due
 	pace       atomic.Int32             // of the writes: steady, loading or building
@@ -133,16 +129,13 @@ type Store struct {
 	log     *commitlog.Writer
 	logged  uint64 // the last entry that the files hold
 
-	// turn is the lock on changing the current snapshot and the fields below. It
-	// is a channel, so it is taken in order of arrival.
-	turn     chan struct{}
+	// The turn guards the fields below.
+	turn     turn
 	lately   latelyDeleted
-	buffer   *index.Buffer
 	logs     []uint64 // oldest first
 	logEnds  []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
 	offered  uint64   // the last sequence number given to the log, which may have failed to take it
 	owed     uint64   // nothing is acknowledged under a lower sequence number; see failed.go
-	garbage  []string // files to remove after the next save of the catalogue
 	long     int      // long merges that are running
 	cutting  *cutting
 	ahead    ahead
@@ -157,6 +150,8 @@ type Store struct {
 	queueMu sync.Mutex
 	queue   []*request
 
+	folder   *folder
+	current  *current
 	tail     tail
 	stage    stage
 	founder  founder
@@ -166,9 +161,6 @@ type Store struct {
 
 	hiddenGone hiddenGone
 }
-
-func (s *Store) lock()   { s.turn <- struct{}{} }
-func (s *Store) unlock() { <-s.turn }
 
 // enter admits a call that touches the disk, which ends with working.RUnlock.
 func (s *Store) enter() error {
@@ -187,7 +179,7 @@ func (s *Store) wake() {
 }
 
 // Seq returns the sequence number of the last entry that is shown, or zero.
-func (s *Store) Seq() uint64 { return s.current.Load().seq }
+func (s *Store) Seq() uint64 { return s.current.seq() }
 
 // Close abandons merges and waits for writes. Snapshots already taken stay valid.
 func (s *Store) Close() error {
@@ -198,7 +190,7 @@ func (s *Store) Close() error {
 	defer s.working.Unlock()
 	s.abandonCut()
 	s.endLog()
-	s.publish(&Snapshot{seq: s.Seq(), runs: s.current.Load().runs, err: ErrClosed})
+	s.current.publish(&Snapshot{seq: s.Seq(), runs: s.current.Load().runs, err: ErrClosed})
 	s.tail.close()
 	for _, f := range s.stage.take(func(*stagedFile) bool { return true }) {
 		f.seg.release()

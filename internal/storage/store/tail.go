@@ -43,6 +43,7 @@ func (k kept) size() int64 {
 	return int64(len(k.Body)) + k.seg.Size()
 }
 
+// last returns the sequence of the last entry. It needs the tail's lock or the turn.
 func (t *tail) last() uint64 { return t.mark.Shown + uint64(len(t.pending)) }
 
 // after returns the sequence that the first of shown follows.
