@@ -30,7 +30,7 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 		return 0, err
 	}
 	defer s.working.RUnlock()
-	if err := s.migrate(); err != nil {
+	if err := s.saver.migrate(); err != nil {
 		return 0, err
 	}
 	if len(ops) == 0 {
@@ -63,12 +63,12 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 
 // alone calls do with logging and the turn, when no entry is pending.
 func (s *Store) alone(do func() error) error {
-	s.logging.Lock()
-	defer s.logging.Unlock()
+	s.wal.logging.Lock()
+	defer s.wal.logging.Unlock()
 	s.turn.lock()
 	defer s.turn.unlock()
-	t := &s.tail
-	if len(s.frame) > 0 || len(t.pending) > 0 && t.pending[len(t.pending)-1].Epoch != 0 {
+	t := s.tail
+	if s.wal.unwrittenLocked() > 0 || len(t.pending) > 0 && t.pending[len(t.pending)-1].Epoch != 0 {
 		return ErrPending
 	}
 	if len(t.pending) > 0 { // an effect has failed
@@ -89,7 +89,7 @@ func (s *Store) applyLocked(b *Batch) (uint64, error) {
 		err = cmp.Or(s.outnumberFailedLocked(), err)
 	}
 	if err == nil {
-		err = s.fitsMirrorLocked(kept{e.logged, e.seg}.size())
+		err = s.tail.fitsMirrorLocked(kept{e.logged, e.seg}.size())
 	}
 	if err == nil {
 		s.addLocked(s.beginRunLocked(e))
@@ -107,9 +107,9 @@ func (s *Store) endStaged(file *stagedFile) {
 	if !s.stage.each(this) {
 		return
 	}
-	s.logging.Lock()
-	defer s.logging.Unlock()
-	if s.log.DiscardFailed() == nil {
+	s.wal.logging.Lock()
+	defer s.wal.logging.Unlock()
+	if s.wal.discardFailed() == nil {
 		s.unstage(this)
 	} else {
 		s.stage.take(this)
@@ -238,11 +238,11 @@ func (s *Store) tryLocked(group []*request, in room) error {
 			s.addLocked(s.beginRunLocked(e))
 		}
 	}
-	if len(s.frame) == 0 {
+	if s.wal.unwrittenLocked() == 0 {
 		return s.outnumberFailedLocked()
 	}
 	if slices.ContainsFunc(group, adds) {
-		if err := s.fitsMirrorLocked(int64(len(s.frame))); err != nil {
+		if err := s.tail.fitsMirrorLocked(int64(s.wal.unwrittenLocked())); err != nil {
 			s.withdrawLocked()
 			return err
 		}
@@ -271,24 +271,15 @@ func (s *Store) commitLocked(in room) error {
 // offerLocked logs and shows the pending entries, or withdraws them if the log fails.
 func (s *Store) offerLocked(in room) error {
 	s.offered = s.tail.last()
-	if err := s.appendFrame(s.frame, in); err != nil {
+	if err := s.wal.writeLocked(in); err != nil {
 		s.withdrawLocked()
 		return err
 	}
-	s.loggedAllLocked()
 	return s.showLocked(s.offered)
 }
 
 // withdrawLocked forgets the pending entries, none of which is synced.
 func (s *Store) withdrawLocked() {
-	s.frame = reusable(s.frame)
+	s.wal.forgetFrameLocked()
 	s.replaceLocked(s.Seq() + 1)
-}
-
-// loggedAllLocked notes that the files hold every entry.
-func (s *Store) loggedAllLocked() {
-	s.frame, s.logged = reusable(s.frame), s.tail.last()
-	s.tail.mu.Lock()
-	defer s.tail.mu.Unlock()
-	s.tail.synced = s.logged
 }

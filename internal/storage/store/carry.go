@@ -15,37 +15,37 @@ func (t *tail) onlySetupsAboveFloor() bool {
 }
 
 // carrySetups lets go of the logs that must be replaced, if only setups keep them.
-func (s *Store) carrySetups() error {
-	if s.retireUpTo.Load() == 0 {
+func (w *wal) carrySetups() error {
+	if !w.retiring() {
 		return nil
 	}
-	s.logging.Lock()
-	defer s.logging.Unlock()
-	frame, floor := s.setupsToCarry()
+	w.logging.Lock()
+	defer w.logging.Unlock()
+	frame, floor := w.setupsToCarry()
 	if frame == nil {
 		return nil
 	}
-	if err := s.appendFrame(frame, reserveToo); err != nil {
+	if err := w.appendFrame(frame, reserveToo); err != nil {
 		return err
 	}
-	s.turn.lock()
-	defer s.turn.unlock()
-	for i := range s.logEnds {
-		s.logEnds[i] = floor
+	w.turn.lock()
+	defer w.turn.unlock()
+	for i := range w.ends {
+		w.ends[i] = floor
 	}
-	s.dropLogsLocked()
+	w.dropLogsLocked()
 	return nil
 }
 
 // setupsToCarry returns a frame of the entries above the floor, or nil unless that would free all closed logs at once.
-func (s *Store) setupsToCarry() (frame []byte, floor uint64) {
-	s.turn.lock()
-	defer s.turn.unlock()
-	t, closed := &s.tail, len(s.logEnds)
+func (w *wal) setupsToCarry() (frame []byte, floor uint64) {
+	w.turn.lock()
+	defer w.turn.unlock()
+	t, closed := w.tail, len(w.ends)
 	switch floor = t.mark.Floor; {
-	case !slices.Contains(s.logs[:closed], s.retireUpTo.Load()), s.current.Load().flushed < floor, len(s.frame) > 0, !t.onlySetupsAboveFloor():
-	case s.logEnds[closed-1] < t.mark.Shown: // a replay would meet that later setup first
-		s.retireLogsLocked()
+	case !slices.Contains(w.logs[:closed], w.retireUpTo.Load()), w.current.Load().flushed < floor, len(w.frame) > 0, !t.onlySetupsAboveFloor():
+	case w.ends[closed-1] < t.mark.Shown: // a replay would meet that later setup first
+		w.retireLogsLocked()
 	default:
 		for _, k := range t.shown {
 			if k.Seq > floor {

@@ -63,7 +63,7 @@ func (s *Store) end(c *claim, err error, moved [][]uint32, outputs ...*segment) 
 		return err
 	}
 	s.counters.merges.Add(1)
-	return s.save()
+	return s.saver.save()
 }
 
 // outcome reports whether a claim that ended with err has been rewritten, or has a damaged input, which no later

@@ -72,7 +72,7 @@ func TestCopyOutlastsAWriterThatOutrunsIt(t *testing.T) {
 	r, s := rand.New(rand.NewPCG(3, 2)), mustOpen(t, disk)
 	rounds := 200
 	busy := busyDisk{disk, func() {
-		for logs := s.logs[0]; rounds > 0 && s.logs[0] == logs; {
+		for logs := s.wal.logs[0]; rounds > 0 && s.wal.logs[0] == logs; {
 			m.apply(t, s, randomBatch(r))
 			settle(t, s)
 		}
@@ -120,7 +120,7 @@ func TestCopyBesideAFailedWriteIsAStateThatExisted(t *testing.T) {
 			must(t, s.prepareLog())
 		}
 		history := []model{m}
-		slow := slowReads{disk, fileName(s.logs[0], logSuffix), s.log.Size() + vfs.SectorSize, sync.OnceFunc(func() {
+		slow := slowReads{disk, fileName(s.wal.logs[0], logSuffix), s.wal.log.Size() + vfs.SectorSize, sync.OnceFunc(func() {
 			if nextLog {
 				must(t, s.freeze())
 			}

@@ -111,7 +111,7 @@ func TestAReplyThatChangesNothingVoidsAFailedBatch(t *testing.T) {
 			refuseInDoubt(t, disk, s, []Op{{Kind: Delete, ID: "r0"}})
 			copied := mustOpen(t, disk.Clone())
 			if strings.Contains(between, "crash") {
-				must(t, s.log.DiscardFailed())
+				must(t, s.wal.log.DiscardFailed())
 				s = mustOpen(t, disk)
 			}
 			if strings.Contains(between, "stop") {
@@ -153,7 +153,7 @@ func TestARefusedBulkKeepsItsSegmentWhileTheLogMayNameIt(t *testing.T) {
 func TestALogCutAtAFrameIsDamageIfTheCatalogueKnowsMore(t *testing.T) {
 	disk, s, _, _ := dueForFlush(t)
 	failFlush(t, disk, s)
-	log, err := disk.Open(fileName(s.logs[0], logSuffix))
+	log, err := disk.Open(fileName(s.wal.logs[0], logSuffix))
 	must(t, err)
 	must(t, log.Truncate(vfs.SectorSize))
 	if _, err := Open(Config{FS: disk}); !errors.Is(err, vfs.ErrCorrupt) {

@@ -33,10 +33,13 @@ func (s *Store) skipToLocked(seq uint64, in room) error {
 // endLog removes any failed frame, and tells the next Open if no batch is left to outnumber. If either cannot be done,
 // that Open is like one after a crash.
 func (s *Store) endLog() {
-	if s.log != nil && !s.released.Load() && !s.cfg.ShowsPending {
-		_ = s.sync() // or else the register shows those entries again
+	if !s.wal.begun() {
+		return
 	}
-	if s.log != nil && s.log.DiscardFailed() == nil && s.Seq() >= max(s.offered, s.owed) {
-		_ = s.log.Seal()
+	if !s.saver.released.Load() && !s.cfg.ShowsPending {
+		_ = s.wal.sync() // or else the register shows those entries again
+	}
+	if s.wal.discardFailed() == nil && s.Seq() >= max(s.offered, s.owed) {
+		_ = s.wal.seal()
 	}
 }

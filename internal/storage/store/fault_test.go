@@ -170,8 +170,8 @@ func TestAnUnreadablePageOfTheLogIsDamage(t *testing.T) {
 	for i := range 30 { // a sector each, after the header's
 		m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), 1))
 	}
-	must(t, disk.Remove(spareOf(fileName(s.logs[0], logSuffix))))
-	bad := badPage{disk, fileName(s.logs[0], logSuffix), 8192}
+	must(t, disk.Remove(spareOf(fileName(s.wal.logs[0], logSuffix))))
+	bad := badPage{disk, fileName(s.wal.logs[0], logSuffix), 8192}
 	if _, err := Open(Config{FS: bad}); !errors.Is(err, vfs.ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}

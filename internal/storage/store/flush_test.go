@@ -60,8 +60,8 @@ func TestOldLogsGoOnceSegmentsHoldThem(t *testing.T) {
 	s = mustOpen(t, disk)
 	m.apply(t, s, upserts(rand.New(rand.NewPCG(2, 0)), "later", 3))
 	settle(t, s)
-	if len(s.logs) != 1 {
-		t.Fatalf("logs %v remain", s.logs)
+	if len(s.wal.logs) != 1 {
+		t.Fatalf("logs %v remain", s.wal.logs)
 	}
 	wantState(t, mustOpen(t, disk.Crash(1)), m)
 }

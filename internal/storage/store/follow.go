@@ -18,7 +18,7 @@ func (s *Store) Follow(commits []byte) error {
 	}
 	defer s.working.RUnlock()
 	defer s.wakeIfDue()
-	if err := s.migrate(); err != nil {
+	if err := s.saver.migrate(); err != nil {
 		return err
 	}
 	if err := s.alone(func() error { return nil }); err != nil {
@@ -96,13 +96,13 @@ func (f *follower) followLocked(entries ...*decoded) error {
 	f.replaceLocked(entries[0].Seq, entries...)
 	last := entries[len(entries)-1]
 	if last.Epoch != 0 { // of a register that has since been closed
-		f.frame = appendMark(f.frame, entry.Mark{Floor: last.Seq, Shown: last.Seq})
+		f.wal.addMarkLocked(entry.Mark{Floor: last.Seq, Shown: last.Seq})
 	}
 	err := f.commitLocked(reserveToo)
 	f.tail.mu.Lock()
 	f.tail.mark.Floor = max(f.tail.mark.Floor, f.Seq())
 	f.tail.mu.Unlock()
-	f.settleLocked()
+	f.wal.settleLocked()
 	return err
 }
 

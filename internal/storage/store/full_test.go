@@ -130,7 +130,7 @@ func TestAPurgeThatFindsNoRoomDoesNotAddALogAtEachStart(t *testing.T) {
 		must(t, s.Close())
 		s = mustOpen(t, disk)
 	}
-	old := slices.Clone(s.logs)
+	old := slices.Clone(s.wal.logs)
 	if len(old) > 3 {
 		t.Errorf("there are %d logs", len(old))
 	}

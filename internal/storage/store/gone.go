@@ -4,12 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
-	"tidewater/internal/model/record"
 )
 
 // A store remembers what has changed since its horizon, which is a sequence. Segments know when each of their records was
@@ -127,185 +125,11 @@ func (s *Store) Gone(after uint64, yield func(seq uint64, audience property.Audi
 		return err
 	}
 	defer s.working.RUnlock()
-	return s.gone(after, yield)
-}
-
-func (s *Store) gone(after uint64, yield func(seq uint64, audience property.Audience, id []byte) bool) error {
-	for {
-		list, last, err := s.nextGone(after)
-		rest := eachGone(list, func(seq uint64, audience property.Audience, id []byte) bool {
-			return seq <= after || yield(seq, audience, id)
-		})
-		if after = last; err != nil || rest != nil || last == 0 {
-			return err
-		}
-	}
-}
-
-// nextGone returns the first list that goes beyond a sequence, and where it ends. That is zero if it is the recent one.
-func (s *Store) nextGone(after uint64) (list []byte, last uint64, err error) {
-	s.saving.Lock() // so that the file stays
-	defer s.saving.Unlock()
-	p := s.current.Load().past
-	at := slices.IndexFunc(p.lists, func(l goneList) bool { return l.last > after })
-	switch {
-	case after < p.horizon:
-		return nil, 0, ErrForgotten
-	case at < 0:
-		return p.recent, 0, nil
-	}
-	list, err = s.readGone(p.lists[at])
-	return list, p.lists[at].last, err
-}
-
-// unreadTime is how long the disk must fail to read a list before it is given up, which ends its readers' cursors.
-const unreadTime = record.Time(time.Minute / time.Microsecond)
-
-func (s *Store) readGone(l goneList) ([]byte, error) {
-	name := fileName(l.file, goneSuffix)
-	list, err := vfs.Load(s.cfg.FS, name, goneFormat)
-	if errors.Is(err, vfs.ErrCorrupt) {
-		since, _ := s.unread.LoadOrStore(l.file, s.Wall())
-		if err := vfs.CheckReadable(s.cfg.FS, name); err != nil && s.Wall() < since.(record.Time)+unreadTime {
-			return nil, err
-		}
-		list, err = vfs.Load(s.cfg.FS, name, goneFormat) // the errors may just have ended
-	}
-	if s.unread.Delete(l.file); errors.Is(mustExist(err), vfs.ErrCorrupt) {
-		s.raiseHorizon(l.last)
-		return nil, ErrForgotten
-	}
-	return list, err
-}
-
-func (s *Store) raiseHorizon(seq uint64) {
-	s.turn.lock()
-	defer s.turn.unlock()
-	next := s.current.revision()
-	next.past.horizon = max(next.past.horizon, seq)
-	s.current.publish(next)
-	s.folder.retireLocked()
-}
-
-// flushedGone is what a flush makes of the gone.
-type flushedGone struct {
-	lists    []goneList
-	replaced []string
-	made     []string
-	taken    int // bytes of recent
-	until    uint64
-	alone    bool // the flush writes no segment, so it needs room for the lists only
-}
-
-// flushGone writes the recent gone up to a sequence, together with the last lists if those are not much larger.
-// The caller holds flushing, and discards what was made if the flush fails.
-func (s *Store) flushGone(p past, until uint64, alone bool) (f flushedGone, err error) {
-	var last uint64
-	rest := eachGone(p.recent, func(seq uint64, _ property.Audience, _ []byte) bool {
-		if seq <= until {
-			last = seq
-		}
-		return seq <= until
-	})
-	f = flushedGone{lists: p.lists, taken: len(p.recent) - len(rest), until: until, alone: alone}
-	if s.retireUpTo.Load() != 0 {
-		err = s.trimGone(&f, p.horizon)
-	}
-	if last <= p.horizon || err != nil {
-		return f, err
-	}
-	list, stay := p.recent[:f.taken], len(f.lists)
-	for ; stay > 0 && int(f.lists[stay-1].size) <= min(2*len(list), joinedGone-len(list)); stay-- {
-		earlier, err := s.readGone(f.lists[stay-1])
-		if err != nil {
-			break
-		}
-		list = append(earlier, list...)
-	}
-	n, joined := len(f.lists), goneSince(list, p.horizon)
-	if err = s.replaceGone(&f, stay, n, joined, last, s.saveGone); vfs.NoRoom(err) && alone {
-		err = s.squeezeGone(&f, stay, n, joined, last) // which gives the earlier lists' files back to the reserve
-	}
-	if vfs.NoRoom(err) {
-		err = s.squeezeGone(&f, n, n, goneSince(p.recent[:f.taken], p.horizon), last)
-	}
-	return f, err
+	return s.goneLists.each(after, yield)
 }
 
 func goneSince(list []byte, after uint64) []byte {
 	return eachGone(list, func(seq uint64, _ property.Audience, _ []byte) bool { return seq <= after })
-}
-
-// trimGone is for a purge, whose horizon may lie within a list. It replaces that by its later part.
-func (s *Store) trimGone(f *flushedGone, horizon uint64) error {
-	at := slices.IndexFunc(f.lists, func(l goneList) bool { return l.last > horizon })
-	if at < 0 {
-		return nil
-	}
-	list, err := s.readGone(f.lists[at])
-	if errors.Is(err, ErrForgotten) { // the horizon has now passed it
-		return nil
-	}
-	if later := goneSince(list, horizon); err == nil && len(later) < len(list) {
-		last := f.lists[at].last
-		if err = s.replaceGone(f, at, at+1, later, last, s.saveGone); vfs.NoRoom(err) {
-			err = s.squeezeGone(f, at, at+1, later, last)
-		}
-	}
-	return err
-}
-
-// replaceGone saves a list that ends at last, in place of f.lists[from:to].
-func (s *Store) replaceGone(f *flushedGone, from, to int, list []byte, last uint64, save func(name string, list []byte) error) error {
-	made := []goneList{{s.folder.nextNumber(), uint64(len(list)), last}}
-	name := goneNames(made)[0]
-	if err := save(name, list); err != nil {
-		s.folder.discard(name)
-		return err
-	}
-	f.replaced, f.made = append(f.replaced, goneNames(f.lists[from:to])...), append(f.made, name)
-	f.lists = slices.Concat(f.lists[:from], made, f.lists[to:])
-	return nil
-}
-
-// squeezeGone is replaceGone on a full disk, where this flush may be what frees some room. It gives up a list that is not owed.
-// A flush that needs room for a segment too may fail again and again, so it does not draw on the reserve.
-func (s *Store) squeezeGone(f *flushedGone, from, to int, list []byte, last uint64) error {
-	switch {
-	case s.cfg.Forwarded != nil && last <= s.cfg.Forwarded(): // a mirror cannot tell what its node has forwarded
-		s.raiseHorizon(last)
-		return nil
-	case f.alone:
-		return s.replaceGone(f, from, to, list, last, s.saveGoneFromReserve)
-	}
-	return s.replaceGone(f, from, to, list, last, s.saveGone)
-}
-
-func (s *Store) saveGone(name string, list []byte) error {
-	return vfs.Save(s.cfg.FS, name, goneFormat, list)
-}
-
-func (s *Store) saveGoneFromReserve(name string, list []byte) error {
-	err := s.saveGone(name+owedSuffix, list)
-	if err == nil {
-		err = s.cfg.FS.Rename(name+owedSuffix, name)
-	}
-	if err != nil {
-		s.folder.discard(name + owedSuffix)
-		return err
-	}
-	return s.cfg.FS.SyncDir(".")
-}
-
-// applyTo puts the lists into a draft, and returns the files that it does not need any more.
-func (f flushedGone) applyTo(p *past) (unneeded []string) {
-	passed := 0
-	for passed < len(f.lists) && f.lists[passed].last <= p.horizon {
-		passed++
-	}
-	p.lists, p.recent = f.lists[passed:], slices.Clone(p.recent[f.taken:])
-	p.rehidden = slices.Clone(eachGone(p.rehidden, func(seq uint64, _ property.Audience, _ []byte) bool { return seq <= f.until }))
-	return append(f.replaced, goneNames(f.lists[:passed])...)
 }
 
 // The catalogue's fields for the past. Days and lists are runs of uvarints.

@@ -51,14 +51,17 @@ func DeleterOp(source string) Op {
 
 // hiddenGone has each GoneHidden up to a sequence, by the hash of its id. It spares each batch of an import a reading of all the gone.
 type hiddenGone struct {
+	current *current
+	lists   *goneLists
+
 	sync.Mutex
 	through uint64
 	byID    map[uint64]GoneHidden
 }
 
 // catchUp is called with the lock, between Store.enter and its end.
-func (h *hiddenGone) catchUp(s *Store) error {
-	p := s.current.Load().past
+func (h *hiddenGone) catchUp() error {
+	p := h.current.Load().past
 	if h.byID == nil {
 		h.byID = map[uint64]GoneHidden{}
 		eachGone(p.purged, func(seq uint64, audience property.Audience, hash []byte) bool {
@@ -68,7 +71,7 @@ func (h *hiddenGone) catchUp(s *Store) error {
 			return true
 		})
 	}
-	return s.gone(max(h.through, p.horizon), func(seq uint64, audience property.Audience, id []byte) bool {
+	return h.lists.each(max(h.through, p.horizon), func(seq uint64, audience property.Audience, id []byte) bool {
 		if h.through = seq; audience == property.Public {
 			delete(h.byID, xxh3.Hash(id))
 		} else {
@@ -84,10 +87,10 @@ func (s *Store) LastHidden(ids []string) (map[string]GoneHidden, error) {
 		return nil, err
 	}
 	defer s.working.RUnlock()
-	h := &s.hiddenGone
+	h := s.hiddenGone
 	h.Lock()
 	defer h.Unlock()
-	found, err := map[string]GoneHidden{}, h.catchUp(s)
+	found, err := map[string]GoneHidden{}, h.catchUp()
 	for i := 0; i < len(ids) && len(h.byID) > 0; i++ {
 		if gone, has := h.byID[xxh3.HashString(ids[i])]; has {
 			found[ids[i]] = gone
@@ -98,11 +101,11 @@ func (s *Store) LastHidden(ids []string) (map[string]GoneHidden, error) {
 
 // beforePurge returns the list for past.purged, and how far a purge of the changes up to a sequence may then raise the horizon.
 // A list of the gone that cannot be read holds up no purge.
-func (h *hiddenGone) beforePurge(s *Store, upTo uint64) (purged []byte, _ uint64) {
+func (h *hiddenGone) beforePurge(upTo uint64) (purged []byte, _ uint64) {
 	h.Lock()
 	defer h.Unlock()
-	p := s.current.Load().past
-	if h.catchUp(s) == nil {
+	p := h.current.Load().past
+	if h.catchUp() == nil {
 		upTo = min(upTo, h.through)
 	}
 	hashes := slices.SortedFunc(maps.Keys(h.byID), func(a, b uint64) int { return cmp.Or(cmp.Compare(h.byID[a].Seq, h.byID[b].Seq), cmp.Compare(a, b)) })

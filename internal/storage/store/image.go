@@ -29,17 +29,17 @@ func (s *Store) Image() (*Image, error) {
 		return nil, err
 	}
 	defer s.working.RUnlock()
-	s.saving.Lock() // so that the catalogue stays, and no file that it needs is removed
-	defer s.saving.Unlock()
+	s.saver.saving.Lock() // so that the catalogue stays, and no file that it needs is removed
+	defer s.saver.saving.Unlock()
 	image := &Image{Files: map[string][]byte{}}
-	if err := s.fillImage(image); err != nil {
+	if err := s.saver.fillImage(image); err != nil {
 		return nil, errors.Join(err, image.Close())
 	}
 	return image, nil
 }
 
-func (s *Store) fillImage(image *Image) error {
-	dir := s.cfg.FS
+func (sv *saver) fillImage(image *Image) error {
+	dir := sv.folder.fs
 	c, _, err := findCatalogue(dir)
 	if err != nil {
 		return err
@@ -48,12 +48,10 @@ func (s *Store) fillImage(image *Image) error {
 		return fmt.Errorf("the catalogue is gone: %w", vfs.ErrCorrupt)
 	}
 	var logs [][]byte
-	s.logging.Lock()
-	if err = s.log.DiscardFailed(); err == nil {
+	image.Seq, err = sv.wal.still(func() (err error) {
 		logs, err = c.readLogs(dir)
-	}
-	image.Seq = s.logged
-	s.logging.Unlock()
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -57,15 +57,17 @@ func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err er
 		return err
 	}
 	if len(dropped) > 0 {
-		s.frame = appendDrop(s.frame, keep+1)
+		s.wal.addDropLocked(keep + 1)
 	}
 	s.coverLocked(added)
 	s.replaceLocked(keep+1, added...)
 	s.tail.mu.Lock()
-	mark.Shown, s.noted = 0, s.noted || mark.Note != nil && !bytes.Equal(mark.Note, s.tail.mark.Note)
+	if mark.Shown = 0; mark.Note != nil && !bytes.Equal(mark.Note, s.tail.mark.Note) {
+		s.wal.addNoteLocked()
+	}
 	s.tail.mark = overlay(s.tail.mark, mark)
 	s.tail.mu.Unlock()
-	s.settleLocked()
+	s.wal.settleLocked()
 	return nil
 }
 
@@ -150,7 +152,7 @@ func (s *Store) addLocked(e *decoded) { s.replaceLocked(e.Seq, e) }
 
 // replaceLocked puts entries in the place of the pending ones from a sequence on, and in the next frame.
 func (s *Store) replaceLocked(from uint64, entries ...*decoded) {
-	t := &s.tail
+	t := s.tail
 	kept := t.pending
 	if stay := from - t.mark.Shown - 1; stay < uint64(len(kept)) {
 		for _, e := range kept[stay:] {
@@ -166,7 +168,7 @@ func (s *Store) replaceLocked(from uint64, entries ...*decoded) {
 	}
 	for _, e := range entries {
 		s.ahead.add(e)
-		s.frame = appendEntry(slices.Grow(s.frame, len(e.Body)+entryOverhead), &e.logged)
+		s.wal.addEntryLocked(&e.logged)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -185,66 +187,8 @@ func (s *Store) Sync() error {
 		return err
 	}
 	defer s.working.RUnlock()
-	if err := s.migrate(); err != nil {
+	if err := s.saver.migrate(); err != nil {
 		return err
 	}
-	return s.sync()
-}
-
-func (s *Store) sync() error {
-	s.logging.Lock()
-	defer s.logging.Unlock()
-	t := &s.tail
-	s.turn.lock()
-	t.mu.Lock()
-	frame, noted, mark, last, unchanged := s.frame, s.noted, t.mark, t.last(), t.synced
-	due := len(frame) > 0 || noted || mark.Epoch != t.durable.Epoch ||
-		s.current.Load().Position().Epoch != 0 && (mark.Shown > t.durable.Shown || mark.Floor > t.durable.Floor)
-	s.frame, s.spareFrame, s.noted, t.syncing = s.spareFrame, nil, false, last
-	t.mu.Unlock()
-	s.turn.unlock()
-	if !due {
-		return nil
-	}
-	written := mark
-	if !noted {
-		written.Note = nil
-	}
-	err := s.appendFrame(appendMark(frame, written), reserveToo)
-
-	s.turn.lock()
-	defer s.turn.unlock()
-	if err != nil {
-		if len(frame) > 0 {
-			s.frame = append(frame, s.frame[min(len(s.frame), 1):]...)
-		}
-		s.noted = s.noted || noted
-		return err
-	}
-	s.spareFrame, s.logged = reusable(frame), last
-	for i := range s.logEnds {
-		s.logEnds[i] = min(s.logEnds[i], unchanged)
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.durable, t.synced = mark, t.syncing
-	return nil
-}
-
-// reusable returns the memory of a frame that has been written, unless it is large.
-func reusable(frame []byte) []byte {
-	if cap(frame) > 64<<10 {
-		return nil
-	}
-	return frame[:0]
-}
-
-// appendFrame needs logging.
-func (s *Store) appendFrame(frame []byte, in room) error {
-	if err := in(s.log, frame); err != nil {
-		return fmt.Errorf("append to the log: %w", err)
-	}
-	s.logSize.Store(s.log.Size())
-	s.counters.commits.Add(1)
-	return nil
+	return s.wal.sync()
 }

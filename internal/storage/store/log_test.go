@@ -164,7 +164,7 @@ func TestTwoMachinesKeepOneLogThroughDropsAndCrashes(t *testing.T) {
 					if m.disk.SetHook(nil); err == nil {
 						m.sync(t)
 					}
-					must(t, m.Store.log.DiscardFailed()) // or else a crash may keep that frame
+					must(t, m.wal.log.DiscardFailed()) // or else a crash may keep that frame
 				default:
 					leader.propose(t, other, epoch, randomBatch(r))
 				}

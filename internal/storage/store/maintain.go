@@ -47,7 +47,7 @@ func (s *Store) maintain(pick func(idle []candidate) []candidate, leastCut int) 
 		s.flushIfDue,
 		s.saveIfDue,
 		s.dropEmpty,
-		func() (bool, error) { return false, s.addSpares() },
+		func() (bool, error) { return false, s.saver.addSpares() },
 		func() (bool, error) { return false, s.mend() },
 		func() (bool, error) { return s.merge(pick) },
 		func() (bool, error) { return s.merge(s.pickWasteful) },
@@ -91,7 +91,7 @@ func (s *Store) saveIfDue() (bool, error) {
 	if !s.folder.unsaved.Load() {
 		return false, nil
 	}
-	return false, s.save()
+	return false, s.saver.save()
 }
 
 // dropEmpty removes the segments whose records are all deleted, which needs no room, and reports whether it did.
@@ -116,7 +116,7 @@ func (s *Store) bufferFull() bool {
 // flushDue reports whether a flush's worth of writes need the log.
 func (s *Store) flushDue() bool {
 	snap := s.current.Load()
-	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1) || snap.shelved != nil && snap.frozen() >= 0 || s.retireDue()
+	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1) || snap.shelved != nil && snap.frozen() >= 0 || s.wal.retireDue()
 }
 
 // backlogged reports whether writers must wait. A buffer that is being flushed
@@ -127,7 +127,7 @@ func (s *Store) backlogged() bool {
 
 // unflushed reports whether the bulk batches or the log are that many flushes' worth.
 func (s *Store) unflushed(snap *Snapshot, flushes int) bool {
-	return snap.lineup.bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.bufferSize(snap))
+	return snap.lineup.bulks >= flushes || s.wal.size.Load() >= int64(flushes*logFactor*s.bufferSize(snap))
 }
 
 // makeRoom and thinOut are the backpressure: when Maintain falls behind, a writer

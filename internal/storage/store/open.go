@@ -34,6 +34,11 @@ func newStore(cfg Config, l limits) *Store {
 	s.shelves = shelf.NewClient(cmp.Or(cfg.Shelves, shelf.Isolated()))
 	s.folder = &folder{fs: cfg.FS, wake: s.wake}
 	s.current = newCurrent(&Snapshot{archive: cfg.Archive, shelves: s.shelves}, &s.limits, s.folder)
+	s.tail = &tail{limits: &s.limits, mirrored: cfg.Mirrored}
+	s.wal = &wal{folder: s.folder, turn: s.turn, current: s.current, tail: s.tail, wake: s.wake}
+	s.saver = &saver{limits: &s.limits, folder: s.folder, turn: s.turn, current: s.current, tail: s.tail, wal: s.wal, wake: s.wake, closed: s.closed.Load}
+	s.goneLists = &goneLists{folder: s.folder, turn: s.turn, current: s.current, saving: &s.saver.saving, wall: s.Wall, forwarded: cfg.Forwarded}
+	s.hiddenGone = &hiddenGone{current: s.current, lists: s.goneLists}
 	return s
 }
 
@@ -60,7 +65,7 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
-	s.released.Store(c.released)
+	s.saver.released.Store(c.released)
 	if err := s.resume(c.logs, r.extents); err != nil {
 		return err
 	}
@@ -71,7 +76,7 @@ func (s *Store) recover() error {
 		s.foreign.forget(s.cfg.Clock().Mono)
 	}
 	s.restage(names)
-	s.noteSpares(names)
+	s.saver.noteSpares(names)
 	unused := s.unusedLocked(names)
 	if cutShort, err := exists(s.cfg.FS, salvaging); err != nil {
 		return err
@@ -84,7 +89,7 @@ func (s *Store) recover() error {
 
 // unusedLocked returns those of names that the store does not need as it is now, reusing their memory.
 func (s *Store) unusedLocked(names []string) []string {
-	needed := append(s.catalogueLocked().files(), catalogueName)
+	needed := append(s.saver.catalogueLocked().files(), catalogueName)
 	s.current.Load().eachSegment(func(seg *segment) { needed = append(needed, fileName(seg.file, segmentSuffix)) })
 	needed = append(needed, goneNames(s.current.Load().past.lists)...)
 	s.stage.each(func(f *stagedFile) bool {
@@ -104,7 +109,7 @@ func (s *Store) load(c *catalogue) (err error) {
 	if next.shelved, err = c.loadShelved(s.cfg.FS); err != nil {
 		return err
 	}
-	s.shelved = c.shelved
+	s.saver.shelved = c.shelved
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
 	next.clock, next.hidings, next.shelvesExpose = c.clock, c.hidings, c.shelvesExpose
 	next.tokens = c.tokens
@@ -179,7 +184,7 @@ func (s *Store) reopen(e *decoded) error {
 	}
 	s.tail.pending = append(s.tail.pending, e)
 	s.tail.waiting.Store(true)
-	s.loggedAllLocked()
+	s.wal.loggedAllLocked()
 	return nil
 }
 
@@ -197,8 +202,8 @@ func (s *Store) reopenPending(r *replayed) error {
 	}
 	s.tail.mark = overlay(s.tail.mark, r.mark)
 	s.tail.durable = s.tail.mark
-	s.loggedAllLocked()
-	if s.settleLocked(); s.cfg.ShowsPending {
+	s.wal.loggedAllLocked()
+	if s.wal.settleLocked(); s.cfg.ShowsPending {
 		return s.showLocked(r.last())
 	}
 	return nil
@@ -216,24 +221,14 @@ func (s *Store) unloadReplayed() {
 
 // resume makes what was read from the logs durable, and goes on in the last.
 func (s *Store) resume(logs []uint64, extents []commitlog.Extent) error {
-	s.logs = logs
-	if len(logs) > 0 && !slices.ContainsFunc(extents, func(e commitlog.Extent) bool { return e.Sealed }) {
-		s.owed = s.Seq() + 1
-	}
 	if len(logs) == 0 {
 		if err := s.prepareLog(); err != nil {
 			return err
 		}
-		s.useLog(s.nextLog)
-		s.nextLog = nil
+		return s.wal.switchLocked()
 	}
-	for i, file := range logs {
-		log, err := commitlog.Resume(s.cfg.FS, fileName(file, logSuffix), extents[i])
-		if err != nil {
-			return err
-		}
-		s.keepSpare(log, fileName(file, logSuffix))
-		s.useLog(log)
+	if !slices.ContainsFunc(extents, func(e commitlog.Extent) bool { return e.Sealed }) {
+		s.owed = s.Seq() + 1
 	}
-	return nil
+	return s.wal.resume(logs, extents)
 }

@@ -60,7 +60,7 @@ func TestAListOfGoneRecordsIsGivenUpOnlyIfItStaysUnreadable(t *testing.T) {
 	must(t, errors.Join(err, vfs.Save(disk, fileName(list.file, goneSuffix), goneFormat, nil)))
 	for i, want := range []error{syscall.EIO, nil, syscall.EIO, ErrForgotten} {
 		disk.fails, now = want != nil, now.Add(2*time.Minute)
-		if _, err := s.readGone(list); !errors.Is(err, want) || (s.current.Load().past.horizon == list.last) != (i == 3) {
+		if _, err := s.goneLists.read(list); !errors.Is(err, want) || (s.current.Load().past.horizon == list.last) != (i == 3) {
 			t.Errorf("reading %d gave %v", i, err)
 		}
 	}

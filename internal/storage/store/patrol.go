@@ -2,12 +2,8 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"time"
-
-	"tidewater/internal/base/vfs"
-	"tidewater/internal/storage/commitlog"
 )
 
 const (
@@ -56,7 +52,7 @@ func (s *Store) Patrol(now time.Duration) error {
 	}
 	p.last = now
 	defer s.retryRuined(p, max(now-from, 0))
-	return errors.Join(s.carrySetups(), s.followPurge(p), s.scrub(from, now), s.weigh(p))
+	return errors.Join(s.wal.carrySetups(), s.followPurge(p), s.scrub(from, now), s.weigh(p))
 }
 
 // scrub checks what is due after one time and by another. A damaged segment is reported when it is mended.
@@ -78,96 +74,15 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 		for n, end := due(seg.file, pieces); n < end && !seg.suspect.Load(); n++ {
 			piece := int(n % int64(pieces))
 			if _, damage := seg.Scrub(piece); damage == nil && piece == 0 {
-				err = errors.Join(err, s.scrubBeside(seg))
+				err = errors.Join(err, s.saver.scrubBeside(seg))
 			}
 			s.counters.scrubbed.Add(1)
 		}
 	}
 	if first, end := due(1, 1); first < end {
-		err = errors.Join(err, s.scrubLogs(), s.scrubShelved())
+		err = errors.Join(err, s.saver.scrubLogs(), s.saver.scrubShelved())
 	}
 	return err
-}
-
-// The other files are read only at a start, when damage to them would stop the node.
-// Until then memory has all that they do, so a damaged one is simply written again.
-
-// scrubBeside checks the files that go with a segment.
-func (s *Store) scrubBeside(seg *segment) error {
-	s.saving.Lock() // so that the file stays
-	defer s.saving.Unlock()
-	s.turn.lock()
-	file, current := seg.spilled, s.current.Load().partOf(seg.Segment) >= 0
-	s.turn.unlock()
-	if !current {
-		return nil
-	}
-	if readEssentials(s.cfg.FS, seg.file) == nil {
-		seg.hasSpare = false
-		s.wake()
-	}
-	if file == 0 {
-		return nil
-	}
-	if _, err := loadDeleted(s.cfg.FS, file, seg.Len()); err != nil {
-		return s.respill(seg, err)
-	}
-	if !equalsSpare(s.cfg.FS, fileName(file, deletedSuffix)) {
-		seg.spillSpare = 0
-		s.wake()
-	}
-	return nil
-}
-
-// respill has a segment's damaged list of deletions written anew.
-func (s *Store) respill(seg *segment, cause error) error {
-	s.turn.lock()
-	defer s.turn.unlock()
-	seg.respill = true
-	s.folder.retireLocked()
-	s.wake()
-	return rewritten(cause)
-}
-
-func (s *Store) scrubLogs() error {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	c, _, err := findCatalogue(s.cfg.FS)
-	spared := equalsSpare(s.cfg.FS, catalogueName)
-	for i := 0; err == nil && c != nil && i < len(c.logs); i++ {
-		name := fileName(c.logs[i], logSuffix)
-		err, spared = checkLiveLog(s.cfg.FS, name), spared && checkLiveLog(s.cfg.FS, spareOf(name)) == nil
-	}
-	s.turn.lock()
-	defer s.turn.unlock()
-	if err != nil || !spared || !s.log.HasSpare() {
-		s.retireLogsLocked() // which saves the catalogue too
-	}
-	if err != nil {
-		return rewritten(err)
-	}
-	return nil
-}
-
-func checkLiveLog(dir vfs.FS, name string) error {
-	spare := readSpare(dir, name)
-	f, err := dir.OpenRead(name)
-	if err != nil {
-		return mustExist(err)
-	}
-	defer f.Close()
-	data, err := commitlog.ReadLive(f)
-	if err == nil {
-		_, err = commitlog.Read(data, func([]byte) error { return nil })
-	}
-	if err != nil {
-		return fmt.Errorf("log %s: %w", name, err)
-	}
-	return checkAgainstSpare(name, data, spare)
-}
-
-func rewritten(cause error) error {
-	return fmt.Errorf("%w. The file will be written anew, and nothing is lost, but check the disk", cause)
 }
 
 // weigh takes the next segment with new deletions, and has it rewritten if they take too many of its bytes.

@@ -101,7 +101,7 @@ func (s *Store) Purge(upTo uint64, stop func() bool) error {
 		return errors.New("the log has writes that the archive's other machine may still need: start both, and the purge will go on")
 	}
 	for p := new(patrol); !stop(); {
-		if err := errors.Join(s.carrySetups(), s.followPurge(p)); err != nil || !p.purging {
+		if err := errors.Join(s.wal.carrySetups(), s.followPurge(p)); err != nil || !p.purging {
 			return err
 		}
 		if _, err := s.Maintain(); err != nil && !errors.Is(err, errMended) {
@@ -147,7 +147,7 @@ func (s *Store) followPurge(p *patrol) error {
 
 // beginEra returns the number of the last file that was begun in an earlier era.
 func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
-	purged, upTo := s.hiddenGone.beforePurge(s, upTo)
+	purged, upTo := s.hiddenGone.beforePurge(upTo)
 	s.bulking.Lock() // every batch that has borrowed an old book is then staged
 	defer s.bulking.Unlock()
 	s.turn.lock()
@@ -157,15 +157,8 @@ func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
 	next.past.purged = purged
 	next.past.horizon = max(next.past.horizon, min(next.past.lastGone(), upTo)) // so the next flush removes them
 	s.current.publish(next)
-	s.retireLogsLocked()
+	s.wal.retireLogsLocked()
 	return s.folder.lastFile.Load()
-}
-
-// retireLogsLocked has Maintain replace every log that there is now.
-func (s *Store) retireLogsLocked() {
-	s.retireUpTo.Store(slices.Max(s.logs))
-	s.retireFrom.Store(0)
-	s.wake()
 }
 
 // purge rewrites the smallest segment of an earlier era, and reports whether it did.
@@ -194,7 +187,7 @@ func (c *claim) merger() merger {
 func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 	// A segment of an earlier era can only come of the stage, a flush or a merge of others, so once there is none there will be none.
 	era := s.current.Load().era
-	flushed := !s.stage.each(func(f *stagedFile) bool { return !f.free && f.seg.era < era }) && s.retireUpTo.Load() == 0
+	flushed := !s.stage.each(func(f *stagedFile) bool { return !f.free && f.seg.era < era }) && !s.wal.retiring()
 	snap := s.Snapshot()
 	defer snap.Release()
 	for part, seg := range snap.lineup.segments {
@@ -206,7 +199,7 @@ func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 		return false, nil
 	}
 	dir := s.cfg.FS
-	if err := s.save(); err != nil { // which removes the files that were replaced
+	if err := s.saver.save(); err != nil { // which removes the files that were replaced
 		return false, err
 	}
 	if err = s.removeUnused(lastOldFile); err != nil {
@@ -224,8 +217,8 @@ func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 // removeUnused durably removes the files that are not needed, except those numbered after lastOldFile. No file up to that
 // number may be on its way into use.
 func (s *Store) removeUnused(lastOldFile uint64) error {
-	s.saving.Lock() // so that no catalogue is being written
-	defer s.saving.Unlock()
+	s.saver.saving.Lock() // so that no catalogue is being written
+	defer s.saver.saving.Unlock()
 	dir := s.cfg.FS
 	names, err := dir.List(".")
 	s.turn.lock()

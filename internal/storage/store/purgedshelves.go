@@ -18,7 +18,7 @@ func (s *Store) followPurgeOfShelves(p *patrol) {
 		s.turn.lock()
 		defer s.turn.unlock()
 		p.shelvesPurged = done
-		s.retireLogsLocked()
+		s.wal.retireLogsLocked()
 	}
 }
 

@@ -21,7 +21,7 @@ func TestARestartedPurgeForgetsJustTheChangesThatItWasAskedTo(t *testing.T) {
 		p := d.current.Load().past
 		all := slices.Clone(p.recent)
 		for _, l := range p.lists {
-			list, err := d.readGone(l)
+			list, err := d.goneLists.read(l)
 			must(t, err)
 			all = append(all, list...)
 		}

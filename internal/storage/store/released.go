@@ -61,11 +61,11 @@ func readReleasedFrame(frame []byte, yield func(logged) error) error {
 }
 
 // migrate comes before any frame is written. A released program would take such a frame for damage, but refuses a newer catalogue.
-func (s *Store) migrate() error {
-	if !s.released.Load() {
+func (sv *saver) migrate() error {
+	if !sv.released.Load() {
 		return nil
 	}
-	return s.save()
+	return sv.save()
 }
 
 // encodeReleased is for the copy of a store that has not been migrated.

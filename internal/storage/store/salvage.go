@@ -282,7 +282,7 @@ func (s *Store) restart(names []string) error {
 	if err := createMarker(s.cfg.FS, salvaging); err != nil {
 		return err
 	}
-	if err := s.createLog(); err != nil {
+	if err := s.wal.createLog(); err != nil {
 		return err
 	}
 	var frame []byte
@@ -291,10 +291,10 @@ func (s *Store) restart(names []string) error {
 		return true
 	})
 	if err == nil && frame != nil {
-		err = s.nextLog.Append(frame)
+		err = s.wal.fillNext(frame)
 	}
 	if err == nil {
-		err = s.save()
+		err = s.saver.save()
 	}
 	if err != nil {
 		return err

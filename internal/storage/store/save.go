@@ -1,44 +1,66 @@
 package store
 
-import "slices"
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// saver writes the catalogue, from the current snapshot and the wal's list of logs. It also keeps the files that only the
+// catalogue names (lists of deletions, the table of the shelves), and the spares of those and of the segments.
+type saver struct {
+	limits  *limits
+	folder  *folder
+	turn    turn
+	current *current
+	tail    *tail
+	wal     *wal
+	wake    func()
+	closed  func() bool
+
+	// saving is held during a save. Whoever else holds it knows that the catalogue stays, and each file that it needs.
+	saving   sync.Mutex
+	shelved  savedTable  // changes only with saving and the turn
+	released atomic.Bool // the catalogue on disk is of releasedFormat
+}
 
 // save publishes a catalogue of the current snapshot, and removes the files that
 // only older ones needed. If it fails, either catalogue may be the one on disk.
-func (s *Store) save() error {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	if err := s.spill(); err != nil {
+func (sv *saver) save() error {
+	sv.saving.Lock()
+	defer sv.saving.Unlock()
+	if err := sv.spill(); err != nil {
 		return err
 	}
 
-	s.turn.lock()
-	c, garbage, shelved := s.catalogueLocked(), s.folder.takeGarbageLocked(), s.current.Load().shelved
-	s.turn.unlock()
+	sv.turn.lock()
+	c, garbage, shelved := sv.catalogueLocked(), sv.folder.takeGarbageLocked(), sv.current.Load().shelved
+	sv.turn.unlock()
 
-	replaced, err := s.saveShelved(c, shelved)
+	replaced, err := sv.saveShelved(c, shelved)
 	if garbage = append(garbage, replaced...); err == nil {
-		err = c.save(s.cfg.FS)
+		err = c.save(sv.folder.fs)
 	}
 	if err == nil {
-		err = c.saveAs(s.cfg.FS, spareOf(catalogueName))
+		err = c.saveAs(sv.folder.fs, spareOf(catalogueName))
 	}
 	if err != nil {
-		s.turn.lock()
-		s.folder.retireLocked(garbage...)
-		s.turn.unlock()
+		sv.turn.lock()
+		sv.folder.retireLocked(garbage...)
+		sv.turn.unlock()
 		return err
 	}
-	s.released.Store(false)
-	s.folder.discard(garbage...)
+	sv.released.Store(false)
+	sv.folder.discard(garbage...)
 	return nil
 }
 
-func (s *Store) catalogueLocked() *catalogue {
-	snap := s.current.Load()
-	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs), runs: snap.runs, past: snap.past, mark: s.tail.durable, shelved: s.shelved}
+func (sv *saver) catalogueLocked() *catalogue {
+	snap := sv.current.Load()
+	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: sv.wal.numbersLocked(), runs: snap.runs, past: snap.past, mark: sv.tail.durable, shelved: sv.shelved}
 	c.clock, c.hidings, c.senders = snap.clock, snap.hidings, snap.senders
 	c.shelvesExpose, c.tokens = snap.shelvesExpose, snap.tokens
-	c.mark.Floor, c.mark.Shown = s.tail.mark.Floor, 0
+	c.mark.Floor, c.mark.Shown = sv.tail.mark.Floor, 0
 	for i, o := range snap.origins {
 		if seg := o.segment; snap.listed(i) {
 			c.segments = append(c.segments, listedSegment{file: seg.file, size: uint64(seg.Size()), newest: o.newest, spilled: seg.spilled, recent: seg.recent, exposing: o.exposing > 0})
@@ -56,39 +78,39 @@ func (snap *Snapshot) listed(part int) bool {
 
 // spill moves the longest lists of deletions into files of their own, so that the catalogue
 // stays small however many records were ever deleted, and from however many segments.
-func (s *Store) spill() error {
+func (sv *saver) spill() error {
 	for {
-		s.turn.lock()
-		snap := s.current.Load()
-		at := s.nextSpillLocked(snap)
+		sv.turn.lock()
+		snap := sv.current.Load()
+		at := sv.nextSpillLocked(snap)
 		if at < 0 {
-			s.turn.unlock()
+			sv.turn.unlock()
 			return nil
 		}
 		seg := snap.origins[at].segment
 		covered := len(seg.recent)
-		s.turn.unlock()
+		sv.turn.unlock()
 
-		file := s.folder.nextNumber()
+		file := sv.folder.nextNumber()
 		name := fileName(file, deletedSuffix)
-		if err := saveDeleted(s.cfg.FS, file, snap.parts[at].Deleted); err != nil {
-			s.folder.discard(name)
+		if err := saveDeleted(sv.folder.fs, file, snap.parts[at].Deleted); err != nil {
+			sv.folder.discard(name)
 			return err
 		}
 
-		s.turn.lock()
-		if s.current.Load().partOf(seg.Segment) < 0 { // merged away meanwhile
-			s.folder.retireLocked(name)
+		sv.turn.lock()
+		if sv.current.Load().partOf(seg.Segment) < 0 { // merged away meanwhile
+			sv.folder.retireLocked(name)
 		} else {
-			s.folder.retireLocked(seg.spillFiles()...)
+			sv.folder.retireLocked(seg.spillFiles()...)
 			seg.spilled, seg.recent, seg.respill = file, slices.Clone(seg.recent[covered:]), false
 		}
-		s.turn.unlock()
+		sv.turn.unlock()
 	}
 }
 
 // nextSpillLocked returns the part whose deletions should leave the catalogue, or -1.
-func (s *Store) nextSpillLocked(snap *Snapshot) int {
+func (sv *saver) nextSpillLocked(snap *Snapshot) int {
 	const mostLists = 8 // of the greatest length, or their equal in shorter ones
 	at, longest, all := -1, 0, 0
 	for i, seg := range snap.lineup.segments {
@@ -99,7 +121,7 @@ func (s *Store) nextSpillLocked(snap *Snapshot) int {
 			at, longest = i, len(seg.recent)
 		}
 	}
-	if longest < s.limits.spill && all < mostLists*s.limits.spill {
+	if longest < sv.limits.spill && all < mostLists*sv.limits.spill {
 		return -1
 	}
 	return at

@@ -30,7 +30,7 @@ type segment struct {
 	divided bool
 	entries func(summary.Stage) (terms.Run, error)
 
-	// These two are guarded by the store's saving, which is also held whenever spilled changes.
+	// These two are guarded by the saver's saving, which is also held whenever spilled changes.
 	hasSpare   bool
 	spillSpare uint64 // the last list of deletions that was given a spare
 

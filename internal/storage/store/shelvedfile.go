@@ -36,25 +36,25 @@ func (t savedTable) save(dir vfs.FS, names ...string) (err error) {
 
 // saveShelved has a catalogue describe a table, in a new file unless only a few deletions are new. It returns the
 // names of the files that the catalogue no longer needs. The caller holds saving.
-func (s *Store) saveShelved(c *catalogue, t *layout.Table) (garbage []string, _ error) {
+func (sv *saver) saveShelved(c *catalogue, t *layout.Table) (garbage []string, _ error) {
 	const rewriteShare = 64
 	old := c.shelved
-	if t == nil || old.table != nil && old.table.Placement == t.Placement && t.Dead-old.table.Dead < max(int64(s.limits.spill), t.Dead/rewriteShare) {
+	if t == nil || old.table != nil && old.table.Placement == t.Placement && t.Dead-old.table.Dead < max(int64(sv.limits.spill), t.Dead/rewriteShare) {
 		if t != nil {
 			c.shelvedRecent = t.DeletedSince(old.table)
 		}
 		return nil, nil
 	}
-	c.shelved = savedTable{s.folder.nextNumber(), t}
+	c.shelved = savedTable{sv.folder.nextNumber(), t}
 	name := c.shelved.names()[0]
-	if err := c.shelved.save(s.cfg.FS, name); err != nil {
-		s.folder.discard(name)
+	if err := c.shelved.save(sv.folder.fs, name); err != nil {
+		sv.folder.discard(name)
 		return nil, err
 	}
-	_ = c.shelved.save(s.cfg.FS, spareOf(name)) // the scrub notices one that is missing
-	s.turn.lock()
-	defer s.turn.unlock()
-	s.shelved = c.shelved
+	_ = c.shelved.save(sv.folder.fs, spareOf(name)) // the scrub notices one that is missing
+	sv.turn.lock()
+	defer sv.turn.unlock()
+	sv.shelved = c.shelved
 	return old.names(), nil
 }
 
@@ -76,16 +76,16 @@ func (c *catalogue) loadShelved(dir vfs.FS) (*layout.Table, error) {
 }
 
 // scrubShelved has the ".shelved" file written anew unless it and its spare are sound.
-func (s *Store) scrubShelved() error {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	for _, name := range s.shelved.names() {
-		_, err := vfs.Load(s.cfg.FS, name, shelvedFormat)
-		if err != nil || !equalsSpare(s.cfg.FS, name) {
-			s.turn.lock()
-			s.shelved.table = nil
-			s.folder.retireLocked()
-			s.turn.unlock()
+func (sv *saver) scrubShelved() error {
+	sv.saving.Lock()
+	defer sv.saving.Unlock()
+	for _, name := range sv.shelved.names() {
+		_, err := vfs.Load(sv.folder.fs, name, shelvedFormat)
+		if err != nil || !equalsSpare(sv.folder.fs, name) {
+			sv.turn.lock()
+			sv.shelved.table = nil
+			sv.folder.retireLocked()
+			sv.turn.unlock()
 		}
 		if err != nil {
 			return rewritten(mustExist(err))

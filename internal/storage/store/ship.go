@@ -11,10 +11,10 @@ import (
 
 // Shipped says that the mirror needs no entry up to seq again, and whether writes wait for the mirror.
 func (s *Store) Shipped(seq uint64, awaited bool) {
-	t := &s.tail
+	t := s.tail
 	t.mu.Lock()
 	t.shipped, t.loose = seq, !awaited
-	s.trimTail()
+	t.trim()
 	t.mu.Unlock()
 	if !s.closed.Load() && s.current.Load().frozen() >= 0 {
 		s.wake()
@@ -48,8 +48,8 @@ var ErrNoHold = errors.New("the archive's mirror has not set room aside for thes
 // on a mirror's disk. It must be called before any write.
 func (s *Store) AskBeforeRecords(holdsRoom func(bytes int64) bool) { s.tail.holdsRoom = holdsRoom }
 
-func (s *Store) fitsMirrorLocked(bytes int64) error {
-	if ask := s.tail.holdsRoom; ask != nil && !ask(OnDisk(bytes)) {
+func (t *tail) fitsMirrorLocked(bytes int64) error {
+	if ask := t.holdsRoom; ask != nil && !ask(OnDisk(bytes)) {
 		return ErrNoHold
 	}
 	return nil

@@ -22,7 +22,7 @@ func (s *Store) Show(seq uint64) error {
 }
 
 func (s *Store) showLocked(seq uint64) (err error) {
-	defer s.settleLocked()
+	defer s.wal.settleLocked()
 	for seq = min(seq, s.tail.synced); s.Seq() < seq; {
 		due := s.tail.pending[:seq-s.Seq()]
 		n := 1

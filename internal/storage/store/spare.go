@@ -46,32 +46,24 @@ func readEssentials(dir vfs.FS, file uint64) []byte {
 	return essentials
 }
 
-// keepSpare gives a log a spare if the disk takes one. Otherwise the scrub tries again.
-func (s *Store) keepSpare(log *commitlog.Writer, name string) {
-	if file, err := s.cfg.FS.Create(spareOf(name)); err == nil {
-		log.KeepSpare(file)
-		_ = s.cfg.FS.SyncDir(".") // nothing depends on a spare
-	}
-}
-
 // noteSpares learns which of the files that Open has found have spares.
-func (s *Store) noteSpares(names []string) {
+func (sv *saver) noteSpares(names []string) {
 	has := func(file uint64, suffix string) bool {
 		_, found := slices.BinarySearch(names, spareOf(fileName(file, suffix)))
 		return found
 	}
-	s.current.Load().eachSegment(func(seg *segment) {
+	sv.current.Load().eachSegment(func(seg *segment) {
 		if seg.hasSpare = has(seg.file, segmentSuffix); has(seg.spilled, deletedSuffix) {
 			seg.spillSpare = seg.spilled
 		}
 	})
-	if !equalsSpare(s.cfg.FS, catalogueName) {
-		s.folder.unsaved.Store(true)
+	if !equalsSpare(sv.folder.fs, catalogueName) {
+		sv.folder.unsaved.Store(true)
 	}
-	for _, name := range s.shelved.names() {
-		if !equalsSpare(s.cfg.FS, name) { // the next save then writes both anew
-			s.shelved.table = nil
-			s.folder.unsaved.Store(true)
+	for _, name := range sv.shelved.names() {
+		if !equalsSpare(sv.folder.fs, name) { // the next save then writes both anew
+			sv.shelved.table = nil
+			sv.folder.unsaved.Store(true)
 		}
 	}
 }
@@ -83,31 +75,31 @@ func equalsSpare(dir vfs.FS, name string) bool {
 
 // addSpares writes the spares that are lacking now. It is no step of its own: each flush and merge calls for another, and
 // beside steady writes those would leave no turn to a purge.
-func (s *Store) addSpares() (err error) {
-	for left, more := 2*len(s.current.Load().lineup.segments), true; left > 0 && more && err == nil && !s.closed.Load(); left-- {
-		more, err = s.addSpare()
+func (sv *saver) addSpares() (err error) {
+	for left, more := 2*len(sv.current.Load().lineup.segments), true; left > 0 && more && err == nil && !sv.closed(); left-- {
+		more, err = sv.addSpare()
 	}
 	return err
 }
 
 // addSpare writes the spare of one segment or list of deletions that lacks it, and reports whether it did.
 // It waits while the disk is nearly full.
-func (s *Store) addSpare() (bool, error) {
+func (sv *saver) addSpare() (bool, error) {
 	const leastRoom = 2 << 20
 	lacksSpare := func(seg *segment) bool {
 		return !seg.suspect.Load() && (!seg.hasSpare || seg.spilled != seg.spillSpare)
 	}
-	s.saving.Lock() // so that the original is not removed before its spare is there
-	defer s.saving.Unlock()
-	snap := s.Snapshot()
+	sv.saving.Lock() // so that the original is not removed before its spare is there
+	defer sv.saving.Unlock()
+	snap := sv.current.hold()
 	defer snap.Release()
 	at := slices.IndexFunc(snap.lineup.segments, lacksSpare)
-	if at < 0 || s.cfg.FS.Room() < leastRoom {
+	if at < 0 || sv.folder.fs.Room() < leastRoom {
 		return false, nil
 	}
 	seg := snap.lineup.segments[at]
 	if seg.hasSpare {
-		return true, s.copySpill(seg)
+		return true, sv.copySpill(seg)
 	}
 	essentials, err := seg.Essentials()
 	if errors.Is(err, vfs.ErrCorrupt) {
@@ -115,7 +107,7 @@ func (s *Store) addSpare() (bool, error) {
 		return true, nil
 	}
 	if err == nil {
-		err = vfs.Save(s.cfg.FS, spareOf(fileName(seg.file, segmentSuffix)), essentialsFormat, essentials)
+		err = vfs.Save(sv.folder.fs, spareOf(fileName(seg.file, segmentSuffix)), essentialsFormat, essentials)
 	}
 	seg.hasSpare = err == nil
 	return true, err
@@ -123,18 +115,18 @@ func (s *Store) addSpare() (bool, error) {
 
 // copySpill writes the spare of a segment's list of deletions, or has the list written anew if it is damaged.
 // The caller holds saving.
-func (s *Store) copySpill(seg *segment) error {
+func (sv *saver) copySpill(seg *segment) error {
 	name := fileName(seg.spilled, deletedSuffix)
-	content, err := vfs.ReadFile(s.cfg.FS, name)
+	content, err := vfs.ReadFile(sv.folder.fs, name)
 	if err == nil {
 		err = vfs.Check(name, content)
 	}
 	if errors.Is(mustExist(err), vfs.ErrCorrupt) {
 		seg.spillSpare = seg.spilled
-		return s.respill(seg, err)
+		return sv.respill(seg, err)
 	}
 	if err == nil {
-		err = vfs.WriteFile(s.cfg.FS, spareOf(name), content)
+		err = vfs.WriteFile(sv.folder.fs, spareOf(name), content)
 	}
 	if err == nil {
 		seg.spillSpare = seg.spilled

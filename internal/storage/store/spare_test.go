@@ -60,7 +60,7 @@ func killedWithLongLog(t *testing.T) (*vfs.Mem, model) {
 	for _, id := range slices.Sorted(maps.Keys(m.bodies))[:2*l.spill] {
 		m.apply(t, s, []Op{{Kind: Delete, ID: id}})
 	}
-	must(t, s.save())
+	must(t, s.saver.save())
 	settle(t, s)
 	for r, last := rand.New(rand.NewPCG(5, 1)), m.seq+30; m.seq < last; {
 		m.apply(t, s, randomBatch(r))

@@ -25,7 +25,7 @@ type Stats struct {
 }
 
 type counters struct {
-	commits, flushes, merges, scrubbed, stalls atomic.Uint64
+	flushes, merges, scrubbed, stalls atomic.Uint64
 }
 
 // Stats returns the current figures without waiting for any write.
@@ -36,7 +36,7 @@ func (s *Store) Stats() Stats {
 		Records:       snap.Records(),
 		Public:        snap.For(property.Public).Records(),
 		BufferBytes:   snap.bufferBytes(),
-		Commits:       s.counters.commits.Load(),
+		Commits:       s.wal.commits.Load(),
 		Flushes:       s.counters.flushes.Load(),
 		Merges:        s.counters.merges.Load(),
 		MergedRecords: snap.rewritten,

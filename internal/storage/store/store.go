@@ -22,7 +22,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/summary"
@@ -95,18 +94,13 @@ type Store struct {
 	cfg        Config
 	limits     limits
 	shelves    *shelf.Client
-	gaps       bool         // it is being salvaged, so entries may be missing
-	catalogued uint64       // the last entry that the catalogue showed when the store was opened
-	logSize    atomic.Int64 // of the log being written
+	gaps       bool   // it is being salvaged, so entries may be missing
+	catalogued uint64 // the last entry that the catalogue showed when the store was opened
 	closed     atomic.Bool
 	longLed    atomic.Bool              // one of the long merges does not give way
 	uncut      atomic.Pointer[cutState] // the last in which no cut was due
 	pace       atomic.Int32             // of the writes: steady, loading or building
 	narrowCuts atomic.Bool              // a wide cut has put too many terms in one piece
-	// retireUpTo is the number of the last log that must be replaced however small it is, or zero.
-	retireUpTo atomic.Uint64
-	retireFrom atomic.Uint64 // a flush helps with that once this entry is shown
-	released   atomic.Bool   // the catalogue on disk is of releasedFormat
 
 	// working is shared by every call that touches the disk, so that Close can wait.
 	working sync.RWMutex
@@ -115,51 +109,39 @@ type Store struct {
 	bulking sync.RWMutex
 
 	flushing sync.Mutex
-	nextLog  *commitlog.Writer // the last of logs, if it is not in use yet
-
-	saving sync.Mutex
 
 	// leading is held by the writer that commits the next group. It is a channel so
 	// that a writer can wait for either the lead or its result. The others do not
 	// wait for the turn, where thousands of them would keep a flush out for seconds.
 	leading chan struct{}
 
-	// logging is held while a frame is written. These change only with the turn as well.
-	logging sync.Mutex
-	log     *commitlog.Writer
-	logged  uint64 // the last entry that the files hold
-
 	// The turn guards the fields below.
 	turn     turn
 	lately   latelyDeleted
-	logs     []uint64 // oldest first
-	logEnds  []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
-	offered  uint64   // the last sequence number given to the log, which may have failed to take it
-	owed     uint64   // nothing is acknowledged under a lower sequence number; see failed.go
-	long     int      // long merges that are running
+	offered  uint64 // the last sequence number given to the log, which may have failed to take it
+	owed     uint64 // nothing is acknowledged under a lower sequence number; see failed.go
+	long     int    // long merges that are running
 	cutting  *cutting
 	ahead    ahead
-	shelved  savedTable // changes only with saving as well
 	unsought unsought
 	foreign  foreign
-	// frame is what has been added since the last frame was begun, and noted says that the mark's note is among that.
-	frame, spareFrame []byte
-	noted             bool
-	widen             func([]*record.Record, *summary.Outlines) (done func()) // see Cover
+	widen    func([]*record.Record, *summary.Outlines) (done func()) // see Cover
 
 	queueMu sync.Mutex
 	queue   []*request
 
-	folder   *folder
-	current  *current
-	tail     tail
-	stage    stage
-	founder  founder
-	patrol   patrol
-	counters counters
-	unread   sync.Map // when each list of gone records first failed to read, by its number
+	folder    *folder
+	current   *current
+	tail      *tail
+	wal       *wal
+	saver     *saver
+	goneLists *goneLists
+	stage     stage
+	founder   founder
+	patrol    patrol
+	counters  counters
 
-	hiddenGone hiddenGone
+	hiddenGone *hiddenGone
 }
 
 // enter admits a call that touches the disk, which ends with working.RUnlock.
@@ -195,11 +177,5 @@ func (s *Store) Close() error {
 	for _, f := range s.stage.take(func(*stagedFile) bool { return true }) {
 		f.seg.release()
 	}
-	var err error
-	for _, log := range []*commitlog.Writer{s.log, s.nextLog} {
-		if log != nil {
-			err = errors.Join(err, log.Close())
-		}
-	}
-	return err
+	return s.wal.close()
 }

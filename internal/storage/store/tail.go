@@ -11,6 +11,9 @@ import (
 // tail is the end of the log, in memory: the shown entries that the other machine or a witness may still need, and the
 // pending ones. Its lock nests inside the turn.
 type tail struct {
+	limits   *limits
+	mirrored bool // as in Config
+
 	mu sync.Mutex
 	// These change only with the turn as well, so either lock lets them be read.
 	pending       []*decoded // they follow mark.Shown; no element is ever overwritten
@@ -72,23 +75,10 @@ func (t *tail) keep(k kept) {
 	}
 }
 
-// settleLocked lets go of the entries and the logs that nobody needs any more.
-func (s *Store) settleLocked() {
-	t := &s.tail
-	t.mu.Lock()
-	s.trimTail()
-	t.mu.Unlock()
-	logs := len(s.logs)
-	if s.dropLogsLocked(); len(s.logs) < logs {
-		s.wake()
-	}
-}
-
-// trimTail needs the tail's lock.
-func (s *Store) trimTail() {
-	t := &s.tail
+// trim lets go of the shown entries that nobody needs any more. It needs the tail's lock.
+func (t *tail) trim() {
 	for len(t.shown) > 0 && t.shown[0].Seq <= t.mark.Floor &&
-		(!s.cfg.Mirrored || t.shown[0].Seq <= t.shipped || t.loose && t.bytes > s.limits.tail && len(t.shown) > 1) {
+		(!t.mirrored || t.shown[0].Seq <= t.shipped || t.loose && t.bytes > t.limits.tail && len(t.shown) > 1) {
 		t.dropOldest()
 	}
 }
