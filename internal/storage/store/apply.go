@@ -13,14 +13,6 @@ import (
 // ErrPending refuses Apply and Follow while the register has entries in the log that it has neither shown nor durably dropped.
 var ErrPending = errors.New("the archive has writes whose outcome is not settled")
 
-// request is a batch waiting for its commit.
-type request struct {
-	*Batch
-	seq  uint64
-	err  error
-	done chan struct{} // closed once seq and err are set
-}
-
 // Apply makes ops happen in order, all or none, and returns the batch's sequence
 // number once it is durable and visible. After an error that is Refused, nothing
 // has changed. After any other error the batch is not visible, but a restart may
@@ -51,9 +43,9 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	case b.file != nil:
 		defer s.endStaged(b.file)
 	case b.own == nil:
-		return s.applyInGroup(&request{Batch: b, done: make(chan struct{})})
+		return s.queue.join(&request{Batch: b, done: make(chan struct{})}, s.lead)
 	}
-	s.awaitQueued()
+	s.queue.awaitQueued()
 	err = s.alone(func() (err error) {
 		seq, err = s.applyLocked(b)
 		return err
@@ -110,7 +102,7 @@ func (s *Store) endStaged(file *stagedFile) {
 	s.wal.logging.Lock()
 	defer s.wal.logging.Unlock()
 	if s.wal.discardFailed() == nil {
-		s.unstage(this)
+		s.stage.remove(this)
 	} else {
 		s.stage.take(this)
 		file.seg.release()
@@ -131,72 +123,19 @@ func (s *Store) wakeIfDue() {
 	}
 }
 
-// applyInGroup queues a batch. Whichever writer leads commits all that queued
-// during the last sync, so that they share the next.
-func (s *Store) applyInGroup(req *request) (uint64, error) {
-	s.queueMu.Lock()
-	s.queue = append(s.queue, req)
-	s.queueMu.Unlock()
-	if queued := req.ops[0].Queued; queued != nil {
-		queued()
-	}
-	for {
-		select {
-		case <-req.done:
-			return req.seq, req.err
-		case s.leading <- struct{}{}:
-			if !req.finished() {
-				s.lead()
-			}
-			<-s.leading
-		}
-	}
-}
-
-// awaitQueued returns once every batch that is now in the queue has left it. One that has left holds the turn until it is done.
-func (s *Store) awaitQueued() {
-	s.queueMu.Lock()
-	waiting := slices.Clone(s.queue[max(len(s.queue)-1, 0):])
-	s.queueMu.Unlock()
-	for _, last := range waiting {
-		<-last.done
-	}
-}
-
 // lead commits the next group.
 func (s *Store) lead() {
 	var noRoom error
-	if !s.folder.full.Load() || !s.onlyDeletesWait() {
+	if !s.folder.full.Load() || !s.queue.onlyDeletesWait() {
 		noRoom = s.makeRoom()
 	}
 	err := s.alone(func() error {
-		s.commitGroupLocked(s.takeGroup(), noRoom)
+		s.commitGroupLocked(s.queue.takeGroup(), noRoom)
 		return nil
 	})
 	if err != nil {
-		finish(s.takeGroup(), err)
+		finish(s.queue.takeGroup(), err)
 	}
-}
-
-func (req *request) finished() bool {
-	select {
-	case <-req.done:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *Store) takeGroup() []*request {
-	s.queueMu.Lock()
-	defer s.queueMu.Unlock()
-	n := 0
-	for bytes := 0; n < len(s.queue) && bytes < s.limits.buffer; n++ {
-		bytes += s.queue[n].bytes
-	}
-	group := s.queue[:n]
-	s.queue = append([]*request(nil), s.queue[n:]...)
-	return group
 }
 
 func adds(req *request) bool { return !deletesOnly(req.ops) }
@@ -248,15 +187,6 @@ func (s *Store) tryLocked(group []*request, in room) error {
 		}
 	}
 	return s.commitLocked(in)
-}
-
-func finish(group []*request, err error) {
-	for _, req := range group {
-		if err != nil { // even a refusal may have rested on a batch that is now lost
-			req.seq, req.err = 0, err
-		}
-		close(req.done)
-	}
 }
 
 // commitLocked is offerLocked for entries that change records, or may.

@@ -107,7 +107,7 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 	}
 	if err == nil && len(ops) > 0 && bytes >= stageFrom && len(ops) <= s.limits.segment && makeASegment(ops) {
 		if b.ops, err = lastOfEachID(ops), s.makeRoom(); err == nil {
-			b.file, err = s.stageRecords(b.ops)
+			b.file, err = s.stage.addRecords(b.ops)
 		}
 	}
 	if err == nil {
@@ -135,7 +135,7 @@ func (b *Batch) outline() *summary.Summary {
 // Release removes the batch's segment, unless Propose has made an entry of it.
 func (b *Batch) Release() {
 	if file := b.file; file != nil {
-		b.store.unstage(func(f *stagedFile) bool { return f == file })
+		b.store.stage.remove(func(f *stagedFile) bool { return f == file })
 		b.file = nil
 	}
 }

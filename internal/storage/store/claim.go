@@ -18,8 +18,8 @@ type claim struct {
 }
 
 // claimLocked claims some parts of the current snapshot. The caller calls end, and then release.
-func (s *Store) claimLocked(parts []int) *claim {
-	snap := s.current.Load()
+func (r *rewriter) claimLocked(parts []int) *claim {
+	snap := r.current.Load()
 	c := &claim{basis: snap.basis()}
 	for _, part := range parts {
 		seg := snap.origins[part].segment
@@ -42,40 +42,40 @@ func (c *claim) eachHeld(do func(*segment)) {
 
 // end replaces the inputs of a claim with outputs, as swapLocked does, and releases those. If writing them has failed
 // with err, it removes them and leaves the inputs to others.
-func (s *Store) end(c *claim, err error, moved [][]uint32, outputs ...*segment) error {
+func (r *rewriter) end(c *claim, err error, moved [][]uint32, outputs ...*segment) error {
 	for _, seg := range outputs {
 		if seg != nil {
 			defer seg.release()
 		}
 	}
 	if err != nil {
-		s.folder.discard(segmentNames(outputs)...)
+		r.folder.discard(segmentNames(outputs)...)
 	}
-	s.turn.lock()
+	r.turn.lock()
 	for _, seg := range c.segments {
 		seg.merging = false
 	}
 	if err == nil {
-		err = s.current.swapLocked(s.current.draft(), c.inputs, moved, outputs...)
+		err = r.current.swapLocked(r.current.draft(), c.inputs, moved, outputs...)
 	}
-	s.turn.unlock()
+	r.turn.unlock()
 	if err != nil {
 		return err
 	}
-	s.counters.merges.Add(1)
-	return s.saver.save()
+	r.merges.Add(1)
+	return r.save()
 }
 
 // outcome reports whether a claim that ended with err has been rewritten, or has a damaged input, which no later
 // merge then takes. It reads the inputs whole, since a page that the disk cannot read fails no checksum.
-func (s *Store) outcome(c *claim, err error) (more bool, _ error) {
+func (r *rewriter) outcome(c *claim, err error) (more bool, _ error) {
 	if !errors.Is(err, vfs.ErrCorrupt) {
 		return err == nil, err
 	}
 	for i, seg := range c.segments {
 		if live(c.inputs[i]) > 0 && (seg.suspect.Load() || errors.Is(seg.verify(), vfs.ErrCorrupt)) {
 			seg.suspect.Store(true)
-			s.wake()
+			r.wake()
 			more, err = true, nil
 		}
 	}

@@ -60,11 +60,11 @@ func TestNoBatchOvertakesOneThatIsQueued(t *testing.T) {
 					}
 				})
 			}
-			s.leading <- struct{}{}
+			s.queue.leading <- struct{}{}
 			first[0].Queued = func() { apply(second, 2) }
 			apply(first, 1)
 			synctest.Wait()
-			<-s.leading
+			<-s.queue.leading
 			writers.Wait()
 		})
 	}

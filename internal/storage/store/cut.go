@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"tidewater/internal/storage/index"
 )
@@ -16,7 +17,24 @@ import (
 // cutSteps is the most steps that write the pieces of one cut. Each reads all postings of the inputs, and may have a core of its own.
 const cutSteps = 8
 
-// cutting is a cut that has begun. Each call of Maintain may write some of its pieces. It is guarded by the store's turn.
+// cutter chooses cuts and carries them out, one at a time.
+type cutter struct {
+	limits   *limits
+	spare    *Spare
+	folder   *folder
+	turn     turn
+	current  *current
+	long     *longMerges
+	rewriter *rewriter
+	wake     func()
+	closed   func() bool
+
+	cutting *cutting                 // nil unless one has begun; guarded by the turn
+	uncut   atomic.Pointer[cutState] // the last in which no cut was due
+	narrow  atomic.Bool              // a wide cut has put too many terms in one piece
+}
+
+// cutting is a cut that has begun. Each call of Maintain may write some of its pieces. It is guarded by the turn.
 type cutting struct {
 	*claim
 	plan *index.Cut // nil until it has been made
@@ -26,99 +44,99 @@ type cutting struct {
 	err           error
 }
 
-// cut does one step of a cut, and reports whether it did. It begins none of fewer than least segments.
-func (s *Store) cut(least int) (bool, error) {
-	s.turn.lock()
-	c := s.cutting
-	switch free := s.longPlaceFreeLocked(); {
+// step does one step of a cut, and reports whether it did. It begins none of fewer than least segments.
+func (ct *cutter) step(least int) (bool, error) {
+	ct.turn.lock()
+	c := ct.cutting
+	switch free := ct.long.placeFreeLocked(); {
 	case free && c == nil:
-		s.turn.unlock()
-		return s.beginCut(least)
+		ct.turn.unlock()
+		return ct.begin(least)
 	case !free || c.plan == nil || c.err != nil || c.next == len(c.pieces):
-		s.turn.unlock()
+		ct.turn.unlock()
 		return false, nil
 	}
 	first := c.next
 	written := make([]*segment, min((len(c.pieces)+cutSteps-1)/cutSteps, len(c.pieces)-first))
 	c.next, c.running = first+len(written), c.running+1
-	stop, done := s.beginLongLocked()
-	s.turn.unlock()
+	stop, done := ct.long.beginLocked()
+	ct.turn.unlock()
 
 	defer done()
-	err := s.folder.writeSegments(c.basis, written, func(outputs []io.Writer, like *index.Segment) error {
+	err := ct.folder.writeSegments(c.basis, written, func(outputs []io.Writer, like *index.Segment) error {
 		return c.plan.Deal(first, outputs, like, stop)
 	})
-	s.turn.lock()
+	ct.turn.lock()
 	copy(c.pieces[first:], written)
-	s.turn.unlock()
-	return s.endStep(c, err)
+	ct.turn.unlock()
+	return ct.endStep(c, err)
 }
 
 // endStep ends one of the running steps of a cut, and the cut too if no other is running or will be.
-func (s *Store) endStep(c *cutting, err error) (bool, error) {
-	s.turn.lock()
+func (ct *cutter) endStep(c *cutting, err error) (bool, error) {
+	ct.turn.lock()
 	c.running, c.err = c.running-1, cmp.Or(c.err, err)
 	last := c.running == 0 && (c.err != nil || c.next == len(c.pieces))
 	if last {
-		s.cutting = nil
+		ct.cutting = nil
 	}
-	s.turn.unlock()
+	ct.turn.unlock()
 	if !last {
 		return true, nil
 	}
 	defer c.release()
-	if errors.Is(c.err, index.ErrTooLarge) && !s.narrowCuts.Swap(true) {
+	if errors.Is(c.err, index.ErrTooLarge) && !ct.narrow.Swap(true) {
 		c.err = ErrStopped
-		s.wake()
+		ct.wake()
 	}
 	var moved [][]uint32
 	if c.err == nil {
 		moved = c.plan.Moved
 	}
-	return s.outcome(c.claim, s.end(c.claim, c.err, moved, c.pieces...))
+	return ct.rewriter.outcome(c.claim, ct.rewriter.end(c.claim, c.err, moved, c.pieces...))
 }
 
-// abandonCut gives up any cut that has begun, and frees its share of the disk as soon as no piece is being written.
-func (s *Store) abandonCut() {
-	s.turn.lock()
-	c := s.cutting
+// abandon gives up any cut that has begun, and frees its share of the disk as soon as no piece is being written.
+func (ct *cutter) abandon() {
+	ct.turn.lock()
+	c := ct.cutting
 	if c != nil {
 		c.running++
 	}
-	s.turn.unlock()
+	ct.turn.unlock()
 	if c != nil {
-		_, _ = s.endStep(c, ErrStopped) // its only error is that one
+		_, _ = ct.endStep(c, ErrStopped) // its only error is that one
 	}
 }
 
-// beginCut plans a cut if one is due, and reports whether it did.
-func (s *Store) beginCut(least int) (bool, error) {
-	chosen, regions := s.pickCut(least)
+// begin plans a cut if one is due, and reports whether it did.
+func (ct *cutter) begin(least int) (bool, error) {
+	chosen, regions := ct.pick(least)
 	if len(chosen) == 0 {
 		return false, nil
 	}
-	s.turn.lock()
-	now, parts := s.current.Load(), []int(nil)
+	ct.turn.lock()
+	now, parts := ct.current.Load(), []int(nil)
 	for _, seg := range chosen {
 		if part := now.partOf(seg.Segment); part >= 0 && !seg.merging && !now.unpurged(part) && !now.fenced(part) && now.origins[part].exposing == 0 {
 			parts = append(parts, part)
 		}
 	}
-	if s.cutting != nil || len(parts) < len(chosen) {
-		s.turn.unlock()
+	if ct.cutting != nil || len(parts) < len(chosen) {
+		ct.turn.unlock()
 		return false, nil
 	}
-	c := &cutting{claim: s.claimLocked(parts), running: 1}
-	s.cutting = c
-	s.turn.unlock()
+	c := &cutting{claim: ct.rewriter.claimLocked(parts), running: 1}
+	ct.cutting = c
+	ct.turn.unlock()
 
-	plan, err := index.NewCut(c.inputs, regions, s.limits.pieceDocs(c.inputs), s.closed.Load)
-	s.turn.lock()
+	plan, err := index.NewCut(c.inputs, regions, ct.limits.pieceDocs(c.inputs), ct.closed)
+	ct.turn.lock()
 	if err == nil {
 		c.plan, c.pieces = plan, make([]*segment, plan.Pieces())
 	}
-	s.turn.unlock()
-	return s.endStep(c, err)
+	ct.turn.unlock()
+	return ct.endStep(c, err)
 }
 
 // pieceDocs returns the most records in a piece of a cut: those of a full segment, or fewer if they are large.

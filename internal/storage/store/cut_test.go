@@ -27,7 +27,7 @@ func overlapping(t *testing.T, r *rand.Rand, segments int) (*vfs.Mem, *Store, *m
 // depth returns how many segments cover the middle of the average one.
 func depth(s *Store) float64 {
 	segments, covers := s.current.Load().lineup.segments, 0
-	regions := s.regions(s.current.Load())
+	regions := s.cutter.regions(s.current.Load())
 	keys := func(seg *segment) []uint64 {
 		b, _ := seg.Bounds()
 		return regions.Keys(b)
@@ -80,7 +80,7 @@ func TestACutLosesNothing(t *testing.T) {
 			var err error
 			more, err = s.Maintain()
 			disk.SetHook(nil)
-			if more = more || err != nil; s.cutting != nil {
+			if more = more || err != nil; s.cutter.cutting != nil {
 				m.apply(t, s, randomBatch(r))
 			}
 			wantState(t, s, *m)
@@ -96,10 +96,10 @@ func TestAClaimHoldsOnlyWhatItReads(t *testing.T) {
 	_, s, _ := overlapping(t, rand.New(rand.NewPCG(4, 0)), 3)
 	segments := slices.Clone(s.current.Load().lineup.segments)
 	s.turn.lock()
-	c := s.claimLocked([]int{0})
+	c := s.rewriter.claimLocked([]int{0})
 	s.turn.unlock()
 	defer c.release()
-	_, err := s.mergeOne(func(_ *Snapshot, part int) bool { return part == 2 })
+	_, err := s.rewriter.mergeOne(func(_ *Snapshot, part int) bool { return part == 2 })
 	if must(t, err); segments[2].refs.Load() != 0 {
 		t.Error("the replaced segment is still held")
 	}
@@ -137,13 +137,13 @@ func TestLongMergesTakeIdleCoresAndOneNeverGivesWay(t *testing.T) {
 	s.cfg.Spare = Spare{Merges: 2, GiveWay: func() { pauses.Add(1) }}
 	var stops []func() bool
 	var ends []func()
-	for s.mayStartLongLocked() {
-		stop, done := s.beginLongLocked()
+	for s.long.mayStartLocked() {
+		stop, done := s.long.beginLocked()
 		stops, ends = append(stops, stop), append(ends, done)
 	}
 	disk.SetCapacity(disk.Used() + 3*s.SegmentBytes())
 	for _, want := range []int64{2, 1, 0} {
-		if s.mayStartLongLocked() != (want == 0) {
+		if s.long.mayStartLocked() != (want == 0) {
 			t.Errorf("beside %d merges, the disk's room is misjudged", len(stops))
 		}
 		pauses.Store(0)

@@ -47,12 +47,12 @@ func (d *folder) watch(seg *segment) {
 }
 
 // mend tries to write one suspect segment anew, and returns the outcome as an error. It returns nil if there is none.
-func (s *Store) mend() error {
-	s.turn.lock()
-	chosen := s.candidatesLocked(s.current.Load(), func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
-	chosen = slices.DeleteFunc(chosen[:min(1, len(chosen))], func(c candidate) bool { return !s.mayStartLocked(c) })
-	m := s.beginMergeLocked(chosen)
-	s.turn.unlock()
+func (r *rewriter) mend() error {
+	r.turn.lock()
+	chosen := r.policy.candidatesLocked(func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
+	chosen = slices.DeleteFunc(chosen[:min(1, len(chosen))], func(c candidate) bool { return !r.long.mayRewriteLocked(c) })
+	m := r.beginMergeLocked(chosen)
+	r.turn.unlock()
 	if m == nil {
 		return nil
 	}
@@ -60,8 +60,8 @@ func (s *Store) mend() error {
 	seg := m.segments[0]
 	name := fileName(seg.file, segmentSuffix)
 	var ruin error
-	err := s.rewrite(m, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
-		helped := index.Part{Source: seg.With(readEssentials(s.cfg.FS, seg.file)), Deleted: parts[0].Deleted}
+	err := r.rewrite(m, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
+		helped := index.Part{Source: seg.With(readEssentials(r.folder.fs, seg.file)), Deleted: parts[0].Deleted}
 		moved, err := index.Mend(w, []index.Part{helped}, like, stop)
 		if errors.Is(err, vfs.ErrCorrupt) {
 			seg.ruined.Store(true) // while it is claimed, so that no other caller tries too

@@ -69,7 +69,7 @@ func TestNoEarlierVersionOfAHiddenRecordStaysInTheOutline(t *testing.T) {
 		"edited": edit,
 		"edited and merged": func(n nesting) {
 			edit(n)
-			_, err := n.mergeOne(func(snap *Snapshot, part int) bool { return snap.parts[part].Deleted.Len() > 0 })
+			_, err := n.rewriter.mergeOne(func(snap *Snapshot, part int) bool { return snap.parts[part].Deleted.Len() > 0 })
 			n.ok(err)
 		},
 		"deleted": func(n nesting) {
@@ -102,7 +102,7 @@ func TestHidingADeletedRecordCountsThoughItsSegmentIsGone(t *testing.T) {
 		n := newNesting(t)
 		_, err := n.Apply([]Op{{Kind: Delete, ID: "nest"}})
 		n.ok(errors.Join(err, n.flush()))
-		_, err = n.mergeOne(func(snap *Snapshot, part int) bool { return snap.parts[part].Deleted.Len() > 0 })
+		_, err = n.rewriter.mergeOne(func(snap *Snapshot, part int) bool { return snap.parts[part].Deleted.Len() > 0 })
 		n.ok(err)
 		for range 2 {
 			if n.write(others, ownNest); n.current.Load().Hidings() != 1 {

@@ -31,7 +31,7 @@ func (s *Store) flushFrozen() error {
 	}
 	view := input.Source.(*index.View)
 	if view.Bytes() >= s.limits.buffer {
-		s.pace.Store(steady)
+		s.policy.noteSteady()
 	}
 	gone, err := s.goneLists.flush(snap.past, batches.until, live(input) == 0, s.wal.retiring())
 	if err != nil {

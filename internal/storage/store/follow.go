@@ -138,10 +138,10 @@ func (f *follower) takeStaged(e *decoded, content []byte) error {
 	}
 	var file *stagedFile
 	if err == nil {
-		file, err = f.stageCopy(content, true)
+		file, err = f.stage.addCopy(content, true)
 	}
 	if err == nil {
-		file, err = f.unlessFailed(file, f.attach(e, file.seg))
+		file, err = f.stage.unlessFailed(file, f.stage.attach(e, file.seg))
 	}
 	if err != nil {
 		return err

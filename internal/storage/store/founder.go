@@ -25,14 +25,14 @@ func (seg *segment) lendsBetterThan(other *segment) bool {
 	return seg.HasFinalBook()
 }
 
-// stageRun stages some records with the final book of their archive, and founds that if there is none.
-func (s *Store) stageRun(records []*record.Record) (*stagedFile, error) {
-	s.founder.mu.Lock()
-	letOthersOn := sync.OnceFunc(s.founder.mu.Unlock)
+// addRun stages some records with the final book of their archive, and founds that if there is none.
+func (st *stage) addRun(records []*record.Record) (*stagedFile, error) {
+	st.founder.mu.Lock()
+	letOthersOn := sync.OnceFunc(st.founder.mu.Unlock)
 	defer letOthersOn()
 	// A segment leaves the stage only after a snapshot shows it, so the stage is searched first.
 	var staged *segment
-	if s.stage.each(func(f *stagedFile) bool {
+	if st.each(func(f *stagedFile) bool {
 		if f.seg.HasFinalBook() {
 			staged = f.seg
 			staged.retain()
@@ -41,7 +41,7 @@ func (s *Store) stageRun(records []*record.Record) (*stagedFile, error) {
 	}) {
 		defer staged.release()
 	}
-	return s.stageSegment(func(snap *Snapshot) (*segment, error) {
+	return st.addSegment(func(snap *Snapshot) (*segment, error) {
 		b := snap.basis()
 		if staged != nil && staged.era == b.era && (b.like == nil || !b.like.HasFinalBook()) {
 			b.like = staged
@@ -49,6 +49,6 @@ func (s *Store) stageRun(records []*record.Record) (*stagedFile, error) {
 		if b.isRun = true; b.like != nil && b.like.HasFinalBook() {
 			letOthersOn()
 		}
-		return s.writeRecords(b, records)
+		return st.writeRecords(b, records)
 	})
 }

@@ -31,12 +31,6 @@ func deletesOnly(ops []Op) bool {
 	return !slices.ContainsFunc(ops, func(op Op) bool { return op.Kind != Delete })
 }
 
-func (s *Store) onlyDeletesWait() bool {
-	s.queueMu.Lock()
-	defer s.queueMu.Unlock()
-	return !slices.ContainsFunc(s.queue, adds)
-}
-
 // unlessFullFor returns the error of a flush or a merge that a batch waited for, if the batch must fail with it.
 func unlessFullFor(ops []Op, err error) error {
 	if vfs.NoRoom(err) && deletesOnly(ops) {

@@ -60,7 +60,7 @@ func (s *Store) SettledAtFence() bool {
 		return false
 	}
 	defer s.working.RUnlock()
-	s.abandonCut()
+	s.cutter.abandon()
 	s.turn.lock()
 	defer s.turn.unlock()
 	snap := s.current.Load()

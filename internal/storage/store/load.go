@@ -19,12 +19,16 @@ const (
 	building        // its segment had limits.build bytes
 )
 
-func (s *Store) noteBulk(seg *segment) {
-	if s.limits.build > 0 && seg.Size() >= s.limits.build {
-		s.pace.Store(building)
+// noteSteady follows the flush of a full buffer.
+func (p *policy) noteSteady() { p.pace.Store(steady) }
+
+// noteBulk follows a batch that was written as a segment.
+func (p *policy) noteBulk(seg *segment) {
+	if p.limits.build > 0 && seg.Size() >= p.limits.build {
+		p.pace.Store(building)
 		seg.isRun.Store(true)
 	} else {
-		s.pace.Store(loading)
+		p.pace.Store(loading)
 	}
 }
 
@@ -61,33 +65,33 @@ func (l limits) unmerged(snap *Snapshot) (records int64) {
 	return records
 }
 
-func (s *Store) pickInLoad(idle []candidate) []candidate {
-	return s.pickTier(idle, max(growth, s.limits.loadGrowth))
+func (p *policy) pickInLoad(idle []candidate) []candidate {
+	return p.pickTier(idle, max(growth, p.limits.loadGrowth))
 }
 
-func (s *Store) pickInBuild(idle []candidate) []candidate {
-	if chosen := s.pickInLoad(slices.DeleteFunc(slices.Clone(idle), s.limits.isRun)); len(chosen) > 0 || !s.mayStartLongLocked() {
+func (p *policy) pickInBuild(idle []candidate) []candidate {
+	if chosen := p.pickInLoad(slices.DeleteFunc(slices.Clone(idle), p.limits.isRun)); len(chosen) > 0 || !p.long.mayStartLocked() {
 		return chosen
 	}
 	// Batches too small to found a book are merged as soon as they are enough for one, and later bodies are then coded only once.
-	if like := s.current.Load().basis().like; like != nil && !like.HasFinalBook() && !like.merging &&
-		total(idle) >= index.LeastPackedDocs && !s.limits.full(totalSize(idle)) {
+	if like := p.current.Load().basis().like; like != nil && !like.HasFinalBook() && !like.merging &&
+		total(idle) >= index.LeastPackedDocs && !p.limits.full(totalSize(idle)) {
 		return idle
 	}
-	return s.pickRuns(idle, 1)
+	return p.pickRuns(idle, 1)
 }
 
 // pickRuns chooses the oldest runs that fit one segment, if the runs would make more than so many. A file is often in
 // some order, so those that came together are likeliest to belong together.
-func (s *Store) pickRuns(idle []candidate, segments int) []candidate {
-	runs := slices.DeleteFunc(slices.Clone(idle), func(c candidate) bool { return !s.limits.isRun(c) || s.limits.full(c.size) })
-	if totalSize(runs) <= segments*s.limits.segment && len(runs) <= segments*mostRuns {
+func (p *policy) pickRuns(idle []candidate, segments int) []candidate {
+	runs := slices.DeleteFunc(slices.Clone(idle), func(c candidate) bool { return !p.limits.isRun(c) || p.limits.full(c.size) })
+	if totalSize(runs) <= segments*p.limits.segment && len(runs) <= segments*mostRuns {
 		return nil
 	}
-	origins := s.current.Load().origins
+	origins := p.current.Load().origins
 	slices.SortStableFunc(runs, func(a, b candidate) int { return cmp.Compare(origins[a.part].newest, origins[b.part].newest) })
 	runs = runs[:min(len(runs), mostRuns)]
-	for size := totalSize(runs); size > s.limits.segment; runs = runs[:len(runs)-1] {
+	for size := totalSize(runs); size > p.limits.segment; runs = runs[:len(runs)-1] {
 		size -= runs[len(runs)-1].size
 	}
 	return runs

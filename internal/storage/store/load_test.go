@@ -62,7 +62,7 @@ func TestTheFirstRunsOfABuildAreMergedOnceTheyWouldBePacked(t *testing.T) {
 	settle(t, s)
 	s.limits = standardLimits
 	run := candidate{live: index.LeastPackedDocs / 4, size: index.LeastPackedDocs / 4}
-	if early, due := s.pickInBuild([]candidate{run, run, run}), s.pickInBuild([]candidate{run, run, run, run}); len(early) != 0 || len(due) != 4 {
+	if early, due := s.policy.pickInBuild([]candidate{run, run, run}), s.policy.pickInBuild([]candidate{run, run, run, run}); len(early) != 0 || len(due) != 4 {
 		t.Errorf("of three runs %d are merged, and of four %d", len(early), len(due))
 	}
 }

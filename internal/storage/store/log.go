@@ -53,7 +53,7 @@ func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err er
 		}
 	}
 	dropped := s.tail.pending[keep-s.Seq():]
-	if err := s.claimFiles(added, dropped); err != nil {
+	if err := s.stage.claimFiles(added, dropped); err != nil {
 		return err
 	}
 	if len(dropped) > 0 {
@@ -113,29 +113,6 @@ func (e *decoded) uncover() {
 	if e.covered != nil {
 		e.covered()
 	}
-}
-
-// claimFiles gives each staged write its segment, which may be that of an entry that it replaces.
-func (s *Store) claimFiles(entries, dropped []*decoded) (err error) {
-	var claimed []*decoded
-	for _, e := range entries {
-		if e.Kind != kindStaged || err != nil {
-			continue
-		}
-		same := func(d *decoded) bool { return d.Epoch == e.Epoch && d.Seq == e.Seq && d.staged == e.staged }
-		if at := slices.IndexFunc(dropped, same); at >= 0 {
-			e.seg = dropped[at].seg
-		} else if e.seg = s.stage.claim(e.staged, e.Epoch); e.seg != nil {
-			claimed = append(claimed, e)
-		}
-		if err = ErrNotStaged; e.seg != nil {
-			e.file, err = e.seg.file, s.attach(e, e.seg)
-		}
-	}
-	for i := 0; err != nil && i < len(claimed); i++ {
-		s.stage.giveBack(claimed[i])
-	}
-	return err
 }
 
 // overlay returns the mark that holds after a later one, in which zero stands for no change.

@@ -1,5 +1,7 @@
 package store
 
+import "sync/atomic"
+
 // A long merge takes up to a minute. Only so many run at a time, so that another caller of Maintain is always free for
 // flushes soon. One of them runs at full speed, and the others only on idle cores.
 
@@ -27,38 +29,52 @@ func (l limits) within(memory int64) limits {
 	return l
 }
 
+// longMerges counts those that are running, and says whether another may begin.
+type longMerges struct {
+	limits  *limits
+	spare   *Spare
+	folder  *folder
+	turn    turn
+	current *current
+	wake    func()
+	closed  func() bool
+
+	running int         // guarded by the turn
+	led     atomic.Bool // one of them does not give way
+}
+
 // longMerge is the size above which a merge is long.
-func (s *Store) longMerge() int { return s.limits.segment / 16 }
+func (l limits) longMerge() int { return l.segment / 16 }
 
-func (s *Store) longPlaceFreeLocked() bool { return s.long <= s.cfg.Spare.Merges }
+func (l *longMerges) placeFreeLocked() bool { return l.running <= l.spare.Merges }
 
-// mayStartLongLocked reports whether a long merge may begin now. One beside others needs room on the disk for them all.
-func (s *Store) mayStartLongLocked() bool {
-	return s.long == 0 || s.longPlaceFreeLocked() && s.cfg.FS.Room()/int64(s.long+1) >= s.current.Load().lineup.largest/4*5
+// mayStartLocked reports whether a long merge may begin now. One beside others needs room on the disk for them all.
+func (l *longMerges) mayStartLocked() bool {
+	return l.running == 0 || l.placeFreeLocked() && l.folder.fs.Room()/int64(l.running+1) >= l.current.Load().lineup.largest/4*5
 }
 
-// mayStartLocked reports whether a merge of c alone, which makes nothing larger, may begin now.
-func (s *Store) mayStartLocked(c candidate) bool {
-	return c.size <= s.longMerge() || s.mayStartLongLocked()
+// mayRewriteLocked reports whether a merge of c alone, which makes nothing larger, may begin now.
+func (l *longMerges) mayRewriteLocked(c candidate) bool {
+	return c.size <= l.limits.longMerge() || l.mayStartLocked()
 }
 
-// beginLongLocked counts a long merge in. The merge polls stop, and calls done, without the turn, when it has ended.
-func (s *Store) beginLongLocked() (stop func() bool, done func()) {
-	if s.long++; s.longPlaceFreeLocked() {
-		s.wake() // there may be work for another
+// beginLocked counts a long merge in. The merge polls stop, and calls done, without the turn, when it has ended.
+func (l *longMerges) beginLocked() (stop func() bool, done func()) {
+	if l.running++; l.placeFreeLocked() {
+		l.wake() // there may be work for another
 	}
 	leads := false
 	stop = func() bool {
-		if leads = leads || s.longLed.CompareAndSwap(false, true); !leads && s.cfg.Spare.GiveWay != nil {
-			s.cfg.Spare.GiveWay()
+		if leads = leads || l.led.CompareAndSwap(false, true); !leads && l.spare.GiveWay != nil {
+			l.spare.GiveWay()
 		}
-		return s.closed.Load()
+		return l.closed()
 	}
 	return stop, func() {
-		s.turn.lock()
-		defer s.turn.unlock()
-		if s.long--; leads {
-			s.longLed.Store(false)
+		l.turn.lock()
+		defer l.turn.unlock()
+		if l.running--; leads {
+			l.led.Store(false)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"slices"
 
 	"tidewater/internal/base/vfs"
 )
@@ -21,19 +20,17 @@ const (
 // meanwhile. After an error nothing is lost: call again later. Each damaged segment
 // that the store finds is mended if it can be, and is reported once either way, as vfs.ErrCorrupt.
 func (s *Store) Maintain() (more bool, err error) {
-	switch s.pace.Load() {
-	case building:
-		return s.maintain(s.pickInBuild, s.widestCut())
-	case loading:
-		return s.maintain(s.pickInLoad, 0)
+	pick, inBuild := s.policy.atPace()
+	if inBuild {
+		return s.maintain(pick, s.cutter.widest())
 	}
-	return s.maintain(func(idle []candidate) []candidate { return s.pickTier(idle, growth) }, 0)
+	return s.maintain(pick, 0)
 }
 
 // Tidy is Maintain for when writes have paused: it merges far more readily, which
 // during a load would rewrite each record many times over.
 func (s *Store) Tidy() (more bool, err error) {
-	return s.maintain(func(idle []candidate) []candidate { return s.pickTier(idle, tidyGrowth) }, 0)
+	return s.maintain(s.policy.pickInPause, 0)
 }
 
 // maintain merges what pick chooses, and begins no cut of fewer than leastCut segments.
@@ -46,20 +43,20 @@ func (s *Store) maintain(pick func(idle []candidate) []candidate, leastCut int) 
 	for _, step := range []func() (bool, error){
 		s.flushIfDue,
 		s.saveIfDue,
-		s.dropEmpty,
+		s.rewriter.dropEmpty,
 		func() (bool, error) { return false, s.saver.addSpares() },
-		func() (bool, error) { return false, s.mend() },
-		func() (bool, error) { return s.merge(pick) },
-		func() (bool, error) { return s.merge(s.pickWasteful) },
-		s.purge,
+		func() (bool, error) { return false, s.rewriter.mend() },
+		func() (bool, error) { return s.rewriter.merge(pick) },
+		func() (bool, error) { return s.rewriter.merge(s.policy.pickWasteful) },
+		s.rewriter.purge,
 		s.narrow,
-		s.outlineAnew,
-		s.rebuild,
+		s.rewriter.outlineAnew,
+		s.rewriter.rebuild,
 		func() (bool, error) {
 			if vfs.NoRoom(err) { // a cut only takes room
 				return false, nil
 			}
-			return s.cut(leastCut)
+			return s.cutter.step(leastCut)
 		},
 	} {
 		did, failure := step()
@@ -67,7 +64,7 @@ func (s *Store) maintain(pick func(idle []candidate) []candidate, leastCut int) 
 			return false, err
 		}
 		if vfs.NoRoom(failure) {
-			s.abandonCut()
+			s.cutter.abandon()
 		}
 		if err = errors.Join(err, failure); did && failure == nil {
 			return true, err
@@ -92,13 +89,6 @@ func (s *Store) saveIfDue() (bool, error) {
 		return false, nil
 	}
 	return false, s.saver.save()
-}
-
-// dropEmpty removes the segments whose records are all deleted, which needs no room, and reports whether it did.
-func (s *Store) dropEmpty() (bool, error) {
-	return s.merge(func(idle []candidate) []candidate {
-		return slices.DeleteFunc(idle, func(c candidate) bool { return c.live > 0 })
-	})
 }
 
 // bufferSize returns the bytes of heap that call for a flush. A large archive has a larger buffer, since it tends
@@ -156,10 +146,10 @@ func (s *Store) makeRoom() (err error) {
 }
 
 func (s *Store) thinOut() error {
-	if !s.fragmented(s.current.Load()) {
+	if !s.policy.fragmented() {
 		return nil
 	}
-	merged, err := s.merge(s.pickSmallest)
+	merged, err := s.rewriter.merge(s.policy.pickSmallest)
 	if merged {
 		s.counters.stalls.Add(1)
 		s.wake()

@@ -2,28 +2,46 @@ package store
 
 import (
 	"io"
+	"slices"
+	"sync/atomic"
 
 	"tidewater/internal/storage/index"
 )
 
+// rewriter replaces segments by new ones with the same live records: to merge them, to mend one, or to leave out what must go.
+// It claims the inputs with the turn, writes without it, swaps them in the current snapshot, and has the catalogue saved.
+type rewriter struct {
+	limits  *limits
+	folder  *folder
+	turn    turn
+	current *current
+	policy  *policy
+	long    *longMerges
+	save    func() error
+	wake    func()
+	closed  func() bool
+
+	merges atomic.Uint64 // claims that have been replaced
+}
+
 // merge rewrites as one segment those that pick chooses, and reports whether it did,
 // or found one of them damaged, which no later merge then takes.
-func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
-	s.turn.lock()
-	m := s.beginMergeLocked(pick(s.candidatesLocked(s.current.Load(), func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 })))
-	s.turn.unlock()
+func (r *rewriter) merge(pick func(idle []candidate) []candidate) (bool, error) {
+	r.turn.lock()
+	m := r.beginMergeLocked(pick(r.policy.candidatesLocked(func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 })))
+	r.turn.unlock()
 	if m == nil {
 		return false, nil
 	}
 	defer m.release()
-	return s.outcome(m.claim, s.rewrite(m, m.merger()))
+	return r.outcome(m.claim, r.rewrite(m, m.merger()))
 }
 
 // mergeOne rewrites alone the smallest segment that is wanted, and reports whether it did.
-func (s *Store) mergeOne(wanted func(snap *Snapshot, part int) bool) (bool, error) {
-	return s.merge(func(idle []candidate) []candidate {
+func (r *rewriter) mergeOne(wanted func(snap *Snapshot, part int) bool) (bool, error) {
+	return r.merge(func(idle []candidate) []candidate {
 		for i, c := range idle {
-			if wanted(s.current.Load(), c.part) && s.mayStartLocked(c) {
+			if wanted(r.current.Load(), c.part) && r.long.mayRewriteLocked(c) {
 				return idle[i : i+1]
 			}
 		}
@@ -43,7 +61,7 @@ type merging struct {
 }
 
 // beginMergeLocked claims the chosen segments, or returns nil if there are none.
-func (s *Store) beginMergeLocked(chosen []candidate) *merging {
+func (r *rewriter) beginMergeLocked(chosen []candidate) *merging {
 	if len(chosen) == 0 {
 		return nil
 	}
@@ -51,27 +69,27 @@ func (s *Store) beginMergeLocked(chosen []candidate) *merging {
 	for i, c := range chosen {
 		parts[i] = c.part
 	}
-	m := &merging{claim: s.claimLocked(parts), records: total(chosen), stop: s.closed.Load}
-	if totalSize(chosen) > s.longMerge() {
-		m.stop, m.done = s.beginLongLocked()
+	m := &merging{claim: r.claimLocked(parts), records: total(chosen), stop: r.closed}
+	if totalSize(chosen) > r.limits.longMerge() {
+		m.stop, m.done = r.long.beginLocked()
 	}
 	return m
 }
 
 // rewrite replaces the inputs of a merge with one segment, and ends it. Only the final swap holds the turn.
-func (s *Store) rewrite(m *merging, write merger) (err error) {
+func (r *rewriter) rewrite(m *merging, write merger) (err error) {
 	if m.done != nil {
 		defer m.done()
 	}
 	var seg *segment
 	var moved [][]uint32
 	if m.records > 0 {
-		seg, err = s.folder.writeSegment(m.basis, func(w io.Writer, like *index.Segment) (err error) {
+		seg, err = r.folder.writeSegment(m.basis, func(w io.Writer, like *index.Segment) (err error) {
 			moved, err = write(w, m.inputs, like, m.stop)
 			return err
 		})
 	}
-	return s.end(m.claim, err, moved, seg)
+	return r.end(m.claim, err, moved, seg)
 }
 
 // segmentNames returns the names of the files of those segments that are not nil.
@@ -82,4 +100,11 @@ func segmentNames(segments []*segment) (names []string) {
 		}
 	}
 	return names
+}
+
+// dropEmpty removes the segments whose records are all deleted, which needs no room, and reports whether it did.
+func (r *rewriter) dropEmpty() (bool, error) {
+	return r.merge(func(idle []candidate) []candidate {
+		return slices.DeleteFunc(idle, func(c candidate) bool { return c.live > 0 })
+	})
 }

@@ -27,16 +27,16 @@ func (snap *Snapshot) outlineOf(part int, a property.Audience) (*summary.Summary
 }
 
 // outlineAnew rewrites the smallest segment that is exposing, or in which many embargoes have lapsed, and reports whether it did.
-func (s *Store) outlineAnew() (bool, error) {
+func (r *rewriter) outlineAnew() (bool, error) {
 	const manyLapsed, lapsedShare = 4096, 16
-	now := s.current.Load()
+	now := r.current.Load()
 	if !now.Restricts() && !slices.ContainsFunc(now.origins, func(o origin) bool { return o.exposing > 0 }) {
 		return false, nil
 	}
-	return s.mergeOne(func(snap *Snapshot, part int) bool {
+	return r.mergeOne(func(snap *Snapshot, part int) bool {
 		o := snap.origins[part]
 		due := o.exposing > 0 || o.segment.LapsedSinceOutlined(snap.clock) > max(manyLapsed, o.segment.Len()/lapsedShare)
-		return due && o.segment.Size()/2*3 <= s.cfg.FS.Room()
+		return due && o.segment.Size()/2*3 <= r.folder.fs.Room()
 	})
 }
 

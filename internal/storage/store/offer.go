@@ -40,7 +40,7 @@ func (s *Store) prepareOffer(o *Offer) (*Batch, error) {
 	if err := s.makeRoom(); err != nil {
 		return nil, err
 	}
-	file, err := s.stageSegment(func(snap *Snapshot) (*segment, error) {
+	file, err := s.stage.addSegment(func(snap *Snapshot) (*segment, error) {
 		return s.folder.writeSegment(basis{era: snap.era}, func(w io.Writer, _ *index.Segment) error { return o.Fill(w) })
 	})
 	if err != nil {
@@ -52,7 +52,7 @@ func (s *Store) prepareOffer(o *Offer) (*Batch, error) {
 	if err = file.seg.verify(); err == nil {
 		err = snap.mayTake(file.seg.Segment)
 	}
-	if file, err = s.unlessFailed(file, err); err != nil {
+	if file, err = s.stage.unlessFailed(file, err); err != nil {
 		return nil, err
 	}
 	return &Batch{store: s, ids: new(sighting), file: file, offered: &offered{snap.seq}}, nil

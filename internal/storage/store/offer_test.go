@@ -42,7 +42,7 @@ func TestOfferedSegmentsAreCutUnlessTheyAreDivided(t *testing.T) {
 			}})})
 			must(t, err)
 		}
-		if chosen, _ := s.pickCut(2); (len(chosen) == 0) != divided {
+		if chosen, _ := s.cutter.pick(2); (len(chosen) == 0) != divided {
 			t.Errorf("divided: %v, and a cut would take %d", divided, len(chosen))
 		}
 	}

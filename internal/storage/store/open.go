@@ -26,19 +26,33 @@ func open(cfg Config, l limits) (*Store, error) {
 	return s, nil
 }
 
+// newStore puts the parts together, and touches no file.
 func newStore(cfg Config, l limits) *Store {
 	if cfg.Process == 0 {
 		cfg.Process = rand.Uint64() | 1
 	}
-	s := &Store{cfg: cfg, limits: l, leading: make(chan struct{}, 1), turn: make(turn, 1)}
+	s := &Store{cfg: cfg, limits: l, turn: make(turn, 1)}
 	s.shelves = shelf.NewClient(cmp.Or(cfg.Shelves, shelf.Isolated()))
 	s.folder = &folder{fs: cfg.FS, wake: s.wake}
 	s.current = newCurrent(&Snapshot{archive: cfg.Archive, shelves: s.shelves}, &s.limits, s.folder)
+	s.queue = &queue{limits: &s.limits, leading: make(chan struct{}, 1)}
+	s.stage = &stage{limits: &s.limits, folder: s.folder, current: s.current, readOnly: cfg.ShowsPending}
 	s.tail = &tail{limits: &s.limits, mirrored: cfg.Mirrored}
 	s.wal = &wal{folder: s.folder, turn: s.turn, current: s.current, tail: s.tail, wake: s.wake}
 	s.saver = &saver{limits: &s.limits, folder: s.folder, turn: s.turn, current: s.current, tail: s.tail, wal: s.wal, wake: s.wake, closed: s.closed.Load}
 	s.goneLists = &goneLists{folder: s.folder, turn: s.turn, current: s.current, saving: &s.saver.saving, wall: s.Wall, forwarded: cfg.Forwarded}
 	s.hiddenGone = &hiddenGone{current: s.current, lists: s.goneLists}
+	s.long = &longMerges{limits: &s.limits, spare: &s.cfg.Spare, folder: s.folder, turn: s.turn, current: s.current, wake: s.wake, closed: s.closed.Load}
+	s.policy = &policy{limits: &s.limits, current: s.current, long: s.long}
+	s.rewriter = &rewriter{
+		limits: &s.limits, folder: s.folder, turn: s.turn, current: s.current, policy: s.policy, long: s.long,
+		save: s.saver.save, wake: s.wake, closed: s.closed.Load,
+	}
+	s.cutter = &cutter{
+		limits: &s.limits, spare: &s.cfg.Spare, folder: s.folder, turn: s.turn, current: s.current, long: s.long, rewriter: s.rewriter,
+		wake: s.wake, closed: s.closed.Load,
+	}
+	s.scrubber = &scrubber{current: s.current, saver: s.saver, wake: s.wake}
 	return s
 }
 
@@ -75,7 +89,7 @@ func (s *Store) recover() error {
 	if r.mark.Note != nil && s.cfg.Clock != nil { // the files may be a fresh copy of the other machine's
 		s.foreign.forget(s.cfg.Clock().Mono)
 	}
-	s.restage(names)
+	s.stage.findTagged(names)
 	s.saver.noteSpares(names)
 	unused := s.unusedLocked(names)
 	if cutShort, err := exists(s.cfg.FS, salvaging); err != nil {
@@ -178,7 +192,7 @@ func (s *Store) reopen(e *decoded) error {
 		}
 		s.folder.watch(seg)
 		s.stage.add(&stagedFile{Staged: e.staged, seg: seg})
-		if err := s.attach(e, seg); err != nil {
+		if err := s.stage.attach(e, seg); err != nil {
 			return err
 		}
 	}

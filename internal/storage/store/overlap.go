@@ -14,44 +14,44 @@ type cutState struct {
 	room  int64  // for how many of them
 }
 
-func (s *Store) widestCut() int { return max(s.cfg.Spare.CutSegments, index.CutSegments) }
+func (ct *cutter) widest() int { return max(ct.spare.CutSegments, index.CutSegments) }
 
-// pickCut returns the segments that a cut would do most for, if any are worth it and the disk has room.
-func (s *Store) pickCut(least int) ([]*segment, *index.Regions) {
-	snap := s.Snapshot()
+// pick returns the segments that a cut would do most for, if any are worth it and the disk has room.
+func (ct *cutter) pick(least int) ([]*segment, *index.Regions) {
+	snap := ct.current.hold()
 	defer snap.Release()
 	var full []*segment
 	var files uint64
 	for i, seg := range snap.lineup.segments {
-		if snap.listed(i) && !snap.unpurged(i) && !seg.suspect.Load() && !seg.divided && s.limits.full(s.limits.size(snap.parts[i])) {
+		if snap.listed(i) && !snap.unpurged(i) && !seg.suspect.Load() && !seg.divided && ct.limits.full(ct.limits.size(snap.parts[i])) {
 			full, files = append(full, seg), files+seg.file
 		}
 	}
 	if len(full) < max(least, 2) {
 		return nil, nil
 	}
-	room := s.cfg.FS.Room() / 3 * 2
-	state := &cutState{files, least, min(room/snap.lineup.largest, int64(s.widestCut()))}
-	if last := s.uncut.Load(); last != nil && *last == *state {
+	room := ct.folder.fs.Room() / 3 * 2
+	state := &cutState{files, least, min(room/snap.lineup.largest, int64(ct.widest()))}
+	if last := ct.uncut.Load(); last != nil && *last == *state {
 		return nil, nil
 	}
-	regions := s.regions(snap)
-	chosen := deepest(full, regions, index.CutLimit{Least: least, Most: s.widestCut(), Bytes: room, Hopeful: !s.narrowCuts.Load()})
+	regions := ct.regions(snap)
+	chosen := deepest(full, regions, index.CutLimit{Least: least, Most: ct.widest(), Bytes: room, Hopeful: !ct.narrow.Load()})
 	if len(chosen) == 0 {
-		s.uncut.Store(state)
+		ct.uncut.Store(state)
 	}
 	return chosen, regions
 }
 
 // regions divides the map by where the archive's records are. A segment whose bounds cannot be read has no say.
-func (s *Store) regions(snap *Snapshot) *index.Regions {
+func (ct *cutter) regions(snap *Snapshot) *index.Regions {
 	var all []*index.Bounds
 	for _, seg := range snap.lineup.segments {
 		if b, err := seg.Bounds(); err == nil {
 			all = append(all, b)
 		}
 	}
-	return index.RegionsOf(all, s.limits.segment)
+	return index.RegionsOf(all, ct.limits.segment)
 }
 
 // deepest is index.CutLimit.Deepest for segments, the oldest first. It leaves out those whose bounds cannot be read.

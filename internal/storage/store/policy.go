@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"tidewater/internal/storage/index"
 )
@@ -20,6 +21,16 @@ const (
 	// manySegments is the number of segments waiting for a merge at which writers lend a hand.
 	manySegments = 32
 )
+
+// policy chooses the segments of the next merge, by the pace of the writes and by whether a long merge may begin.
+// It changes no segment. Each pick is called with the turn, and is given what candidatesLocked returns.
+type policy struct {
+	limits  *limits
+	current *current
+	long    *longMerges
+
+	pace atomic.Int32 // steady, loading or building; see load.go
+}
 
 // candidate is a segment that a merge may take.
 type candidate struct {
@@ -49,11 +60,12 @@ func Weight(records int, bytes int64, fullness float64) int {
 }
 
 // candidatesLocked returns the listed segments that no merge has and that fit accepts, smallest first.
-func (s *Store) candidatesLocked(snap *Snapshot, fit func(seg *segment, live int) bool) []candidate {
+func (p *policy) candidatesLocked(fit func(seg *segment, live int) bool) []candidate {
+	snap := p.current.Load()
 	var idle []candidate
 	for i, part := range snap.parts {
 		if seg := snap.origins[i].segment; snap.listed(i) && !snap.fenced(i) && !seg.merging && fit(seg, live(part)) {
-			idle = append(idle, candidate{i, live(part), s.limits.size(part), seg.Size(), wasteful(part) || seg.hollow.Load()})
+			idle = append(idle, candidate{i, live(part), p.limits.size(part), seg.Size(), wasteful(part) || seg.hollow.Load()})
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b candidate) int { return cmp.Compare(a.size, b.size) })
@@ -79,17 +91,30 @@ func totalSize(chosen []candidate) (sum int) {
 	return sum
 }
 
-func (s *Store) pickTier(idle []candidate, factor float64) []candidate {
-	most := s.limits.segment
-	if !s.mayStartLongLocked() {
-		most = s.longMerge()
+// atPace returns the pick for the writes as they come now, and whether those are a sorted build.
+func (p *policy) atPace() (pick func(idle []candidate) []candidate, inBuild bool) {
+	switch p.pace.Load() {
+	case building:
+		return p.pickInBuild, true
+	case loading:
+		return p.pickInLoad, false
 	}
-	return s.limits.tier(idle, most, factor)
+	return func(idle []candidate) []candidate { return p.pickTier(idle, growth) }, false
 }
 
-func (s *Store) pickWasteful(idle []candidate) []candidate {
+func (p *policy) pickInPause(idle []candidate) []candidate { return p.pickTier(idle, tidyGrowth) }
+
+func (p *policy) pickTier(idle []candidate, factor float64) []candidate {
+	most := p.limits.segment
+	if !p.long.mayStartLocked() {
+		most = p.limits.longMerge()
+	}
+	return p.limits.tier(idle, most, factor)
+}
+
+func (p *policy) pickWasteful(idle []candidate) []candidate {
 	for i, c := range idle {
-		if c.wasteful && s.mayStartLocked(c) {
+		if c.wasteful && p.long.mayRewriteLocked(c) {
 			return idle[i : i+1]
 		}
 	}
@@ -119,18 +144,18 @@ func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candi
 func (l limits) full(records int) bool { return records > l.segment/2 }
 
 // fragmented is a quick test, with no lock, of whether pickSmallest may find work.
-func (s *Store) fragmented(snap *Snapshot) bool { return snap.lineup.small > manySegments }
+func (p *policy) fragmented() bool { return p.current.Load().lineup.small > manySegments }
 
 // pickSmallest chooses the cheapest merge that reduces the number of small segments.
-func (s *Store) pickSmallest(idle []candidate) []candidate {
-	if len(idle) < manySegments || s.limits.full(idle[manySegments-1].size) {
+func (p *policy) pickSmallest(idle []candidate) []candidate {
+	if len(idle) < manySegments || p.limits.full(idle[manySegments-1].size) {
 		return nil
 	}
-	if s.pace.Load() == building && s.limits.isRun(idle[manySegments-1]) {
-		return s.pickRuns(idle, 2)
+	if p.pace.Load() == building && p.limits.isRun(idle[manySegments-1]) {
+		return p.pickRuns(idle, 2)
 	}
 	chosen := idle[:2*growth]
-	for totalSize(chosen) > s.limits.segment {
+	for totalSize(chosen) > p.limits.segment {
 		chosen = chosen[:len(chosen)-1]
 	}
 	return chosen

@@ -148,8 +148,8 @@ func (s *Store) followPurge(p *patrol) error {
 // beginEra returns the number of the last file that was begun in an earlier era.
 func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
 	purged, upTo := s.hiddenGone.beforePurge(upTo)
-	s.bulking.Lock() // every batch that has borrowed an old book is then staged
-	defer s.bulking.Unlock()
+	resume := s.stage.pause() // every batch that has borrowed an old book is then staged
+	defer resume()
 	s.turn.lock()
 	defer s.turn.unlock()
 	next := s.current.draft()
@@ -162,11 +162,11 @@ func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
 }
 
 // purge rewrites the smallest segment of an earlier era, and reports whether it did.
-func (s *Store) purge() (bool, error) {
-	if s.current.Load().lineup.unpurged == 0 {
+func (r *rewriter) purge() (bool, error) {
+	if r.current.Load().lineup.unpurged == 0 {
 		return false, nil
 	}
-	return s.mergeOne(func(snap *Snapshot, part int) bool { return snap.unpurged(part) })
+	return r.mergeOne(func(snap *Snapshot, part int) bool { return snap.unpurged(part) })
 }
 
 func (snap *Snapshot) unpurged(part int) bool {

@@ -8,28 +8,30 @@ import "tidewater/internal/storage/index"
 // and reaches mirrors and backups, as every merge does.
 
 // rebuild rewrites the smallest outdated segment that there is room for, and reports whether it did.
-func (s *Store) rebuild() (bool, error) {
-	if s.Outdated() == 0 {
+func (r *rewriter) rebuild() (bool, error) {
+	if r.current.Load().outdatedRecords() == 0 {
 		return false, nil
 	}
 	// An attempt that cannot fit would fill the disk, and fail the writes beside it.
-	free := s.cfg.FS.Room()
-	return s.mergeOne(func(snap *Snapshot, part int) bool {
-		return s.outdated(snap.parts[part]) && snap.origins[part].segment.Size()/2*3 <= free
+	free := r.folder.fs.Room()
+	return r.mergeOne(func(snap *Snapshot, part int) bool {
+		return outdated(snap.parts[part]) && snap.origins[part].segment.Size()/2*3 <= free
 	})
 }
 
 // Outdated returns how many live records are in segments that wait for their rebuild.
-func (s *Store) Outdated() (records int64) {
-	for _, part := range s.current.Load().parts {
-		if s.outdated(part) {
+func (s *Store) Outdated() int64 { return s.current.Load().outdatedRecords() }
+
+func (snap *Snapshot) outdatedRecords() (records int64) {
+	for _, part := range snap.parts {
+		if outdated(part) {
 			records += int64(live(part))
 		}
 	}
 	return records
 }
 
-func (s *Store) outdated(part index.Part) bool {
+func outdated(part index.Part) bool {
 	seg, ok := part.Source.(*index.Segment)
 	return ok && seg.Outdated()
 }

@@ -41,7 +41,7 @@ func TestACopyFollowsEmbargoesUnderAClockThatGoesBack(t *testing.T) {
 			case 5:
 				err = d.flush()
 			case 6: // which saves a catalogue that is ahead of the last flush
-				_, err = d.mergeOne(func(snap *Snapshot, part int) bool { return snap.origins[part].segment != nil })
+				_, err = d.rewriter.mergeOne(func(snap *Snapshot, part int) bool { return snap.origins[part].segment != nil })
 			case 7:
 				d.open(t, d.disk.Crash(r.Uint64()))
 			default:

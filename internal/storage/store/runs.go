@@ -16,18 +16,18 @@ const leastRuns = 8
 
 // writeRecords makes one durable segment of records with distinct ids. Indexing takes about 25 bytes of memory for each
 // word, and 200 more for each distinct one. So many words are indexed in runs, each to a file of its own, which are then merged.
-func (s *Store) writeRecords(b basis, records []*record.Record) (*segment, error) {
+func (st *stage) writeRecords(b basis, records []*record.Record) (*segment, error) {
 	write := func(run []*record.Record, first *index.Segment) (*segment, error) {
-		return s.folder.writeSegment(b, func(w io.Writer, like *index.Segment) error {
+		return st.folder.writeSegment(b, func(w io.Writer, like *index.Segment) error {
 			_, err := index.Write(w, run, cmp.Or(first, like))
 			return err
 		})
 	}
-	if sampleFitsAtOnce(records, s.limits.run) {
+	if sampleFitsAtOnce(records, st.limits.run) {
 		return write(records, nil)
 	}
-	runs := splitByWords(records, s.limits.run)
-	if fitsAtOnce(len(runs), s.limits.run, jsonBytes(records)) {
+	runs := splitByWords(records, st.limits.run)
+	if fitsAtOnce(len(runs), st.limits.run, jsonBytes(records)) {
 		return write(records, nil)
 	}
 	var parts []index.Part
@@ -37,11 +37,11 @@ func (s *Store) writeRecords(b basis, records []*record.Record) (*segment, error
 		if err != nil {
 			return nil, err
 		}
-		defer s.folder.discard(fileName(seg.file, segmentSuffix))
+		defer st.folder.discard(fileName(seg.file, segmentSuffix))
 		defer seg.release()
 		parts, first = append(parts, index.Part{Source: seg.Segment}), cmp.Or(first, seg.Segment)
 	}
-	return s.folder.writeSegment(b, func(w io.Writer, _ *index.Segment) error {
+	return st.folder.writeSegment(b, func(w io.Writer, _ *index.Segment) error {
 		_, err := index.Merge(w, parts, first, func() bool { return false })
 		return err
 	})

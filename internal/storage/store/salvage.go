@@ -299,7 +299,7 @@ func (s *Store) restart(names []string) error {
 	if err != nil {
 		return err
 	}
-	s.restage(names)
+	s.stage.findTagged(names)
 	return s.folder.setAside(s.unusedLocked(names))
 }
 

@@ -34,7 +34,7 @@ type segment struct {
 	hasSpare   bool
 	spillSpare uint64 // the last list of deletions that was given a spare
 
-	// The rest is guarded by the store's turn.
+	// The rest is guarded by the turn.
 	merging bool
 	// The deleted docs are those in the file numbered spilled, if not zero, and recent.
 	spilled uint64

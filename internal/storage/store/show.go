@@ -47,7 +47,7 @@ func (s *Store) showLocked(seq uint64) (err error) {
 			e.uncover()
 		}
 		s.tail.noteShown(n)
-		s.leaveStage(due[n-1])
+		s.stage.leave(due[n-1])
 	}
 	return nil
 }
@@ -149,7 +149,7 @@ func (s *Store) showStagedLocked(e *decoded) error {
 	if err := e.ids.moveTo(s.current.Load()); err != nil {
 		return err
 	}
-	s.noteBulk(e.seg)
+	s.policy.noteBulk(e.seg)
 	next := s.current.draft()
 	if err := s.killShelved(next, e); err != nil {
 		return err
@@ -166,16 +166,6 @@ func (s *Store) showStagedLocked(e *decoded) error {
 	next.addSegment(e.seg, next.seq)
 	s.current.publish(next)
 	return nil
-}
-
-// leaveStage follows the showing of an entry. Its segment is now a snapshot's, and no entry of an earlier epoch can come.
-func (s *Store) leaveStage(e *decoded) {
-	for _, f := range s.stage.take(func(f *stagedFile) bool { return f.seg == e.seg }) {
-		if f.seg.release(); f.tagged {
-			s.folder.discard(f.tag())
-		}
-	}
-	s.unstage(func(f *stagedFile) bool { return f.free && f.epoch < e.Epoch && !s.cfg.ShowsPending })
 }
 
 // remove deletes live docs, given by part, from a draft and counts them.

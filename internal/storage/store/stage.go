@@ -2,15 +2,12 @@ package store
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 )
 
@@ -24,9 +21,18 @@ const tagFormat = "%08d.%d.%d.%x" + stagedSuffix
 // ErrNotStaged refuses the entry of a staged write whose file this machine lacks.
 var ErrNotStaged = errors.New("the file of a large write has not been staged here")
 
-// stage is the segments that wait for their entries to be shown. Its lock is never held over I/O, or another lock.
+// stage writes the segments of large batches, and keeps them until their entries are shown.
 type stage struct {
-	mu    sync.Mutex
+	limits  *limits
+	folder  *folder
+	current *current
+	// readOnly is Config.ShowsPending.
+	readOnly bool
+
+	founder founder
+	bulking sync.RWMutex // shared by the segments that are being written
+
+	mu    sync.Mutex // never held over I/O, or another lock
 	files []*stagedFile
 }
 
@@ -98,61 +104,26 @@ func (st *stage) giveBack(e *decoded) {
 	})
 }
 
-// unstage removes some staged files from the disk.
-func (s *Store) unstage(wanted func(*stagedFile) bool) {
-	for _, f := range s.stage.take(wanted) {
-		s.folder.discard(f.names()...)
+// setFree lets an entry claim a file.
+func (st *stage) setFree(f *stagedFile) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	f.free = true
+}
+
+// close releases every segment, and leaves its files.
+func (st *stage) close() {
+	for _, f := range st.take(func(*stagedFile) bool { return true }) {
 		f.seg.release()
 	}
 }
 
-// stageRecords writes the records of some upserts with distinct ids as a staged segment.
-func (s *Store) stageRecords(ops []Op) (*stagedFile, error) {
-	records := make([]*record.Record, len(ops))
-	for i, op := range ops {
-		records[i] = op.Record
+// remove removes some staged files from the disk.
+func (st *stage) remove(wanted func(*stagedFile) bool) {
+	for _, f := range st.take(wanted) {
+		st.folder.discard(f.names()...)
+		f.seg.release()
 	}
-	if s.limits.founding > 0 && jsonBytes(records) >= s.limits.founding && s.founder.batches.Add(1) > 1 {
-		return s.stageRun(records)
-	}
-	return s.stageSegment(func(snap *Snapshot) (*segment, error) { return s.writeRecords(snap.basis(), records) })
-}
-
-// stageCopy stages and checks a segment of the other machine's. An urgent one, which deletes wait behind, may draw on the reserve.
-func (s *Store) stageCopy(content []byte, urgent bool) (*stagedFile, error) {
-	file, err := s.stageSegment(func(snap *Snapshot) (*segment, error) {
-		return s.folder.writeSegment(basis{era: snap.era, shipped: urgent}, func(w io.Writer, _ *index.Segment) error {
-			_, err := w.Write(content)
-			return err
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return s.unlessFailed(file, file.seg.verify())
-}
-
-func (s *Store) stageSegment(write func(*Snapshot) (*segment, error)) (*stagedFile, error) {
-	s.bulking.RLock()
-	defer s.bulking.RUnlock()
-	snap := s.Snapshot()
-	defer snap.Release()
-	seg, err := write(snap)
-	if err != nil {
-		return nil, err
-	}
-	file := &stagedFile{Staged: Staged{Size: seg.Size()}, seg: seg}
-	err = seg.read(func(content []byte) { file.Digest = sha256.Sum256(content) })
-	return s.unlessFailed(s.stage.add(file), err)
-}
-
-// unlessFailed returns a file that has just been staged, or removes it if err is not nil.
-func (s *Store) unlessFailed(file *stagedFile, err error) (*stagedFile, error) {
-	if err != nil {
-		s.unstage(func(f *stagedFile) bool { return f == file })
-		return nil, err
-	}
-	return file, nil
 }
 
 // read gives use the whole file, which it must not keep.
@@ -161,13 +132,6 @@ func (seg *segment) read(use func(content []byte)) error {
 		return fmt.Errorf("%s cannot be read: %w", fileName(seg.file, segmentSuffix), vfs.ErrCorrupt)
 	}
 	return nil
-}
-
-func (s *Store) tag(file *stagedFile, epoch uint64) error {
-	s.stage.mu.Lock()
-	file.epoch, file.tagged = epoch, true
-	s.stage.mu.Unlock()
-	return createMarker(s.cfg.FS, file.tag())
 }
 
 // Staged names the batch's segment, if it has one.
@@ -187,7 +151,7 @@ func (b *Batch) Stage(epoch uint64) (content []byte, err error) {
 	}
 	defer s.working.RUnlock()
 	err = b.file.seg.read(func(mapped []byte) { content = slices.Clone(mapped) })
-	return content, errors.Join(err, s.tag(b.file, epoch))
+	return content, errors.Join(err, s.stage.tag(b.file, epoch))
 }
 
 // TakeStaged checks and durably stores a segment that the leader of an epoch has staged. It stays until its entry is
@@ -200,55 +164,26 @@ func (s *Store) TakeStaged(epoch uint64, content []byte) (Staged, error) {
 	if err := s.makeRoomToFollow(); err != nil {
 		return Staged{}, err
 	}
-	file, err := s.stageCopy(content, false)
+	file, err := s.stage.addCopy(content, false)
 	if err == nil {
-		file, err = s.unlessFailed(file, s.tag(file, epoch))
+		file, err = s.stage.unlessFailed(file, s.stage.tag(file, epoch))
 	}
 	if err != nil {
 		return Staged{}, err
 	}
-	s.stage.mu.Lock()
-	defer s.stage.mu.Unlock()
-	file.free = true
+	s.stage.setFree(file)
 	return file.Staged, nil
 }
 
 // GiveUpStaged undoes one call of TakeStaged. Only the leader of that epoch knows that no entry will name the file.
 func (s *Store) GiveUpStaged(epoch uint64, file Staged) {
 	if seg := s.stage.claim(file, epoch); seg != nil {
-		s.unstage(func(f *stagedFile) bool { return f.seg == seg })
-	}
-}
-
-// restage finds the tags among the files that Open has listed. It comes after the replay.
-func (s *Store) restage(names []string) {
-	for _, name := range names {
-		var number uint64
-		var digest []byte
-		found := &stagedFile{tagged: true, free: true}
-		if _, err := fmt.Sscanf(name, "%d.%d.%d.%x"+stagedSuffix, &number, &found.epoch, &found.Size, &digest); err != nil {
-			continue
-		}
-		copy(found.Digest[:], digest)
-		pending := s.stage.each(func(f *stagedFile) bool {
-			if f.seg.file == number {
-				f.epoch, f.tagged = found.epoch, true
-			}
-			return f.seg.file == number
-		})
-		if pending || slices.ContainsFunc(s.current.Load().lineup.segments, func(seg *segment) bool { return seg.file == number }) {
-			continue
-		}
-		var err error
-		if found.seg, err = openSegment(s.cfg.FS, number, found.Size); err == nil { // or else its entry calls for a refill
-			s.folder.watch(found.seg)
-			s.stage.add(found)
-		}
+		s.stage.remove(func(f *stagedFile) bool { return f.seg == seg })
 	}
 }
 
 // attach gives the entry of a staged write its segment, and finds the records that it replaces.
-func (s *Store) attach(e *decoded, seg *segment) error {
+func (st *stage) attach(e *decoded, seg *segment) error {
 	e.seg, e.ids = seg, new(sighting)
 	var fresh index.Bitmap
 	hidden := map[uint32]holder{} // by doc, what it replaces unless that is public
@@ -279,5 +214,38 @@ func (s *Store) attach(e *decoded, seg *segment) error {
 	}); err != nil {
 		return err
 	}
-	return s.current.look(e.ids, nil)
+	return st.current.look(e.ids, nil)
+}
+
+// claimFiles gives each staged write its segment, which may be that of an entry that it replaces.
+func (st *stage) claimFiles(entries, dropped []*decoded) (err error) {
+	var claimed []*decoded
+	for _, e := range entries {
+		if e.Kind != kindStaged || err != nil {
+			continue
+		}
+		same := func(d *decoded) bool { return d.Epoch == e.Epoch && d.Seq == e.Seq && d.staged == e.staged }
+		if at := slices.IndexFunc(dropped, same); at >= 0 {
+			e.seg = dropped[at].seg
+		} else if e.seg = st.claim(e.staged, e.Epoch); e.seg != nil {
+			claimed = append(claimed, e)
+		}
+		if err = ErrNotStaged; e.seg != nil {
+			e.file, err = e.seg.file, st.attach(e, e.seg)
+		}
+	}
+	for i := 0; err != nil && i < len(claimed); i++ {
+		st.giveBack(claimed[i])
+	}
+	return err
+}
+
+// leave follows the showing of an entry. Its segment is now a snapshot's, and no entry of an earlier epoch can come.
+func (st *stage) leave(e *decoded) {
+	for _, f := range st.take(func(f *stagedFile) bool { return f.seg == e.seg }) {
+		if f.seg.release(); f.tagged {
+			st.folder.discard(f.tag())
+		}
+	}
+	st.remove(func(f *stagedFile) bool { return f.free && f.epoch < e.Epoch && !st.readOnly })
 }

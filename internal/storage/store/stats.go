@@ -25,7 +25,7 @@ type Stats struct {
 }
 
 type counters struct {
-	flushes, merges, scrubbed, stalls atomic.Uint64
+	flushes, stalls atomic.Uint64
 }
 
 // Stats returns the current figures without waiting for any write.
@@ -38,9 +38,9 @@ func (s *Store) Stats() Stats {
 		BufferBytes:   snap.bufferBytes(),
 		Commits:       s.wal.commits.Load(),
 		Flushes:       s.counters.flushes.Load(),
-		Merges:        s.counters.merges.Load(),
+		Merges:        s.rewriter.merges.Load(),
 		MergedRecords: snap.rewritten,
-		Scrubbed:      s.counters.scrubbed.Load(),
+		Scrubbed:      s.scrubber.scrubbed.Load(),
 		Unpurged:      snap.lineup.unpurged,
 		SegmentBytes:  snap.lineup.bytes,
 		Stalls:        s.counters.stalls.Load(),

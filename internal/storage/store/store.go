@@ -89,7 +89,12 @@ var standardLimits = limits{
 }
 
 // Store is one archive's records. It is safe for concurrent use.
-// Locks nest in this order: working, patrol, founder, bulking, leading, flushing, saving, logging, turn, queueMu.
+//
+// It decides, commits and shows entries, flushes, and says which part works next. The parts own the rest of the state.
+// None holds the Store: newStore gives each some of the parts that stand above it here, and functions such as wake.
+//
+// Locks nest in this order: working, patrol, the stage's founder and bulking, the queue's leading, flushing, saving,
+// logging, turn, and then the queue's, the tail's or the stage's own.
 type Store struct {
 	cfg        Config
 	limits     limits
@@ -97,51 +102,37 @@ type Store struct {
 	gaps       bool   // it is being salvaged, so entries may be missing
 	catalogued uint64 // the last entry that the catalogue showed when the store was opened
 	closed     atomic.Bool
-	longLed    atomic.Bool              // one of the long merges does not give way
-	uncut      atomic.Pointer[cutState] // the last in which no cut was due
-	pace       atomic.Int32             // of the writes: steady, loading or building
-	narrowCuts atomic.Bool              // a wide cut has put too many terms in one piece
+
+	turn       turn
+	folder     *folder
+	current    *current
+	queue      *queue
+	stage      *stage
+	tail       *tail
+	wal        *wal
+	saver      *saver
+	goneLists  *goneLists
+	hiddenGone *hiddenGone
+	long       *longMerges
+	policy     *policy
+	rewriter   *rewriter
+	cutter     *cutter
+	scrubber   *scrubber
 
 	// working is shared by every call that touches the disk, so that Close can wait.
-	working sync.RWMutex
-
-	// bulking is shared by the bulk batches that are being written.
-	bulking sync.RWMutex
-
+	working  sync.RWMutex
 	flushing sync.Mutex
+	patrol   patrol
+	counters counters
 
-	// leading is held by the writer that commits the next group. It is a channel so
-	// that a writer can wait for either the lead or its result. The others do not
-	// wait for the turn, where thousands of them would keep a flush out for seconds.
-	leading chan struct{}
-
-	// The turn guards the fields below.
-	turn     turn
-	lately   latelyDeleted
+	// The turn guards the rest.
 	offered  uint64 // the last sequence number given to the log, which may have failed to take it
 	owed     uint64 // nothing is acknowledged under a lower sequence number; see failed.go
-	long     int    // long merges that are running
-	cutting  *cutting
 	ahead    ahead
+	lately   latelyDeleted
 	unsought unsought
 	foreign  foreign
 	widen    func([]*record.Record, *summary.Outlines) (done func()) // see Cover
-
-	queueMu sync.Mutex
-	queue   []*request
-
-	folder    *folder
-	current   *current
-	tail      *tail
-	wal       *wal
-	saver     *saver
-	goneLists *goneLists
-	stage     stage
-	founder   founder
-	patrol    patrol
-	counters  counters
-
-	hiddenGone *hiddenGone
 }
 
 // enter admits a call that touches the disk, which ends with working.RUnlock.
@@ -170,12 +161,10 @@ func (s *Store) Close() error {
 	}
 	s.working.Lock()
 	defer s.working.Unlock()
-	s.abandonCut()
+	s.cutter.abandon()
 	s.endLog()
 	s.current.publish(&Snapshot{seq: s.Seq(), runs: s.current.Load().runs, err: ErrClosed})
 	s.tail.close()
-	for _, f := range s.stage.take(func(*stagedFile) bool { return true }) {
-		f.seg.release()
-	}
+	s.stage.close()
 	return s.wal.close()
 }
