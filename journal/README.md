@@ -109,6 +109,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [dense](dense.md) | Loads, counts and cold pages at the density of 3 billion |
 | [sections](sections.md), in part | A segment of tagged sections |
 | [log-and-merges](log-and-merges.md), in part | The log and the merges |
+| [store-parts](store-parts.md) | The parts of the store, and what each owns |
 | [store-log](store-log.md) | Pending entries, marks, runs and the gone in the store's log and catalogue |
 | [cuts](cuts.md), in part | Rewriting full segments by era and place |
 | [largest-node](largest-node.md), in part | Costs that grew with the number of segments |
