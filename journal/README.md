@@ -159,6 +159,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [hosted-mirrors](hosted-mirrors.md) | A pair's link through a relay, and a mirror at another member |
 | [retiring-areas](retiring-areas.md) | Two pledges in place of four |
 | [home-lease](home-lease.md) | A node that is cut off answers its own clients, and queues their writes |
+| [witness-parts](witness-parts.md) | Dividing the state of `Witness` among parts, and showing that nothing changed |
 | [witnessed-writes](witnessed-writes.md), in part | Judging a silent node by its whole manifest |
 | [recovery](recovery.md), in part | Knowing that a disk is current |
 | [takeover](takeover.md), in part | One process for each key |

@@ -32,4 +32,4 @@ An alliance upgrades one node at a time from the last release, 0.5.0, and from n
 ## The parts of `Witness`
 
 The role of witnessing others became `Wards`, with 50 methods, and the quorums and times of safety became package `rules`. The traces of 48 seeds, four of each kind, were the same before and after.
-`Witness` still has 234 methods, against an aim of 150. The files and their formats, the check of the disk and the polls of the roster are the next parts.
+That left `Witness` 234 methods, against an aim of 150. [witness-parts](witness-parts.md) has the rest.
