@@ -824,6 +824,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [Asking again left the timeline partial](map-stale-timeline-after-retry.md)
 - [Listing a tile dropped the search's area](map-tile-dropped-area.md)
 - [Matches with no position went unmentioned once zoomed in](map-undrawn-matches.md)
+- [Matches with no position went unmentioned while their archive was down](unplaced-at-a-missing-archive.md)
 - [A bad Until marked Since, and a mistyped property passed unremarked](map-wrong-field-marked.md)
 - [The map showed a save's status under another search, or none](status-under-another-search.md)
 - [The map's save missed the writes between its pages](map-saved-pages-of-many-moments.md)

@@ -66,4 +66,5 @@ func TestASearchCountsTheMatchesThatHaveNoFootprint(t *testing.T) {
 	wantText(t, call(t, http.StatusServiceUnavailable, http.MethodGet, search+"&unplaced=true", "", ""), `"archive":"a0003"`, `"refused"`)
 	want("&unplaced=true&min_coverage=0", "", `[1,1,"partial",2,1]`)
 	wantText(t, clustertest.MustRun(t, "search", "--url", c.Nodes[0].URL, "flood", "--bbox=0,0,2,2"), "Complete", "at least 1.")
+	wantText(t, clustertest.MustRun(t, "search", "--url", c.Nodes[0].URL, "drought", "--bbox=0,0,2,2"), "Complete", "the other conditions: not known")
 }

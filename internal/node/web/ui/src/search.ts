@@ -226,7 +226,7 @@ export class SearchView {
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning: hint, retry });
       this.showPaging(page, fields, trail);
       showRecords(page.features, about);
-      if (area && !turned) void showUnplaced(conditions, firstPageOf(fields), signal);
+      if (area && !turned) void showUnplaced(conditions, firstPageOf(fields), page.coverage, signal);
       if ((page.numberMatched ?? Infinity) <= fewMatches) this.suggestions.correct(fields.get("q") ?? "");
       offerToSave({
         body: { ...conditions, sortby: wanted.sortby },

@@ -13,15 +13,23 @@ interface Total {
 export const clearUnplaced = (): void => fill(byId("unplaced"));
 
 /** Counts them by a request of its own, so that the archives which only that needs do not make the answer partial. */
-export async function showUnplaced(conditions: Conditions, fields: string[][], signal: AbortSignal): Promise<void> {
+export async function showUnplaced(
+  conditions: Conditions,
+  fields: string[][],
+  answer: Coverage,
+  signal: AbortSignal,
+): Promise<void> {
   const filter = conditions.filter ? `(${conditions.filter}) AND geometry IS NULL` : "geometry IS NULL";
   const body = { ...conditions, intersects: undefined, within: undefined, centroid_bbox: undefined, filter };
   const total = await post<Total>("../aggregate?aggregations=total_count", body, signal).catch(() => undefined);
   const records = total?.aggregations?.[0]?.value;
-  if (!records || signal.aborted) return;
+  const whole = total?.coverage.status === "complete";
+  if (signal.aborted || (!records && (whole || answer.status !== "complete"))) return;
   const listing = new URLSearchParams(fields);
   for (const name of [...areaFields, "tile", "within"]) listing.delete(name);
   listing.set("filter", filter);
-  const count = `${total.coverage.status === "complete" ? "" : "at least "}${counted(records, "record")}`;
+  const count = records
+    ? `${whole ? "" : "at least "}${counted(records, "record")}`
+    : "not known, since an archive that may hold some is missing";
   fill(byId("unplaced"), `Left out for having no position: ${count}. `, h("a", { href: `#${listing}` }, "List them"));
 }

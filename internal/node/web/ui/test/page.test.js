@@ -1211,6 +1211,19 @@ scenario("a paused node is named, and so is the gap that it left in paging", asy
   await shows(page, "#verdict", "Complete answer");
 });
 
+scenario("a complete answer says that a paused archive may hold matches with no position", async (page) => {
+  signal(4, "SIGSTOP");
+  try {
+    await open(page, { q: "ledger", place: "Bahía Larga" });
+    await shows(page, "#verdict", "Complete answer");
+    await shows(page, "#unplaced", "Left out for having no position: not known");
+  } finally {
+    signal(4, "SIGCONT");
+  }
+  const patience = AbortSignal.timeout(60_000);
+  while (!(await fetch(`${nodes[0].url}/search?q=ledger`, { signal: patience })).ok);
+});
+
 scenario("a killed node is named, and heads the network view", async (page) => {
   signal(2, "SIGKILL");
   await page.goto("/map/#q=erosion");
