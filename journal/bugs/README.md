@@ -851,6 +851,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [The tests of real links failed if one member started a second after another](tests-of-links-started-members-in-turn.md)
 - [The test of a mirror's copy needed a ping within half a second of its time](test-of-a-mirrors-copy-needed-a-ping-in-time.md)
 - [The checks of clients and of the map failed if a disk or core stood still](script-checks-needed-a-quick-machine.md)
+- [A test of allocations counted those of earlier tests' timers](test-counted-other-tests-timers.md)
 - [Two scripts of known issues raced their own set-up](known-issue-scripts-raced-their-set-up.md)
 - [Tests of the program asked for more speed than it promises](tests-read-a-write-in-doubt.md)
 - [A trial listener lived on in a new process](trial-listener-in-a-new-process.md)

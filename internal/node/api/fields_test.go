@@ -11,6 +11,9 @@ import (
 )
 
 func TestFieldsTakeNoMemoryForEachName(t *testing.T) {
+	if allocated.RanAlone(t) {
+		return
+	}
 	paths := make([]string, 10_000)
 	for i := range paths {
 		paths[i] = fmt.Sprint(i, strings.Repeat(".a", maxFieldDepth-1))
