@@ -58,8 +58,7 @@ func (m *machine) trial(ctx context.Context, s Step) error {
 	at := meeting{deadline: t.from().Add(t.Plan.Duration + time.Minute + m.Patience), over: func() bool { return m.driversAreAt(s.Name + ends) }, decide: func(ended *mark, all []seen) error {
 		ended.Trial = &trial{t.Plan, t.Drivers, map[string]int32{}, t.Emptied}
 		for i, h := range m.Hosts {
-			// A machine that fell silent too late to count as lost has spoiled searches all the same.
-			if heard := all[i].heard; !h.Driver && !m.isSpare(i) && (slices.Contains(ended.Lost, h.Name) || time.Since(heard) > m.Patience/2) {
+			if heard := all[i].heard; !h.Driver && !m.isSpare(i) && (slices.Contains(ended.Lost, h.Name) || all[i].fellSilent(m.Patience/2)) {
 				ended.Trial.Lost[h.Name] = int32(max(heard.Sub(t.from()), 0) / time.Second)
 			}
 		}
@@ -73,6 +72,12 @@ func (m *machine) trial(ctx context.Context, s Step) error {
 		}
 	}
 	return err
+}
+
+// fellSilent reports whether a machine may have spoiled searches, though it stopped too late to count as lost.
+// A driver whose command was just replaced has yet to hear some machines, which says nothing of them.
+func (s seen) fellSilent(quiet time.Duration) bool {
+	return !s.heard.IsZero() && time.Since(s.heard) > quiet
 }
 
 func (m *machine) planTrial(s Step, began *mark, all []seen) error {
