@@ -1,6 +1,6 @@
 # Making one run of sixty billion count
 
-**Status: current.** It replaces the dealing of [loading-in-time](loading-in-time.md) where they differ. Only the largest archive has been run on real machines, and before most of these changes.
+**Status: current.** It replaces the dealing of [loading-in-time](loading-in-time.md) where they differ. [The run](full-size.md#sixty-billion-it-runs-and-a-third-of-the-target-rate-is-good) had fewer machines than this recipe, and its load needed over 25 minutes, so let `--load-limit` stand only if the status shows that it will end.
 
 ## The problem
 
