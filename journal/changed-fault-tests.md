@@ -328,3 +328,26 @@ A reader who wrote none of them went through these, and ran nothing.
 | afa354d9, the check of many machines | **Looser.** An archive whose machine was replaced between the load and the first trial counts as not loaded. An answer that lacks its records is then not good, and no longer wrong. The report says so |
 | 149bcfdc | Stricter, by one assertion |
 | 0d215e53, 2a2bdc98, c5a5b000, 2d9737f3 | They only add tests. That of 0d215e53 makes no writes, and has no case of a real loss |
+
+## After sixty billion: the judge, the checks on 8 cores, and the parts
+
+A reviewer who wrote none of these read every change since 09016a56. The verdicts rest on reading, but where a row says otherwise.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| 28155c74 | The judge of linearizability drops calls that others imply, and joins versions that no call found | As strict. A dropped call changes nothing, and its time contains that of a kept one which found the same. A search of all orders, written apart from the judge, gave the same verdict on 300,000 random histories. Of the 103,363 with no order, 54,578 had been shortened |
+| a8427041 | The steps' order and cores | As strict: the same steps, seeds and limits. Timed steps have 4 or 8 cores, for 16. A run with empty steps gave all 24 verdicts, waited for the simulation, and failed when that did. Each lane spends its own copy of the wait for calm, so a run can wait 16 minutes |
+| a8427041 | `stress`, on 8 cores | **Checks less,** since it runs for a fixed time. Its script is the same |
+| e58a6fbc | The race step runs the dealt packages last | As strict. The same tests and limit |
+| 6a5e0f55 | `promises` goes on after a failure | As strict. Any of its six commands still fails it |
+| 06108f3b | The deep run's seeds, in batches; its alliance of 1,000; `stress` | As strict, but that it no longer replays the seeds that once failed, which `.ci/run` does. A batch of four now has a limit of an hour |
+| 06108f3b | A test that fails with no fault spoils only its own planted faults | As strict. It catches none, and the run still fails |
+| 0dcb36e5 | A test of allocations runs in a process of its own | As strict. The input and the limit are the same, and a child that does not report a pass fails it |
+| a6116c1c | A machine that a driver never heard has not fallen silent | Stricter: fewer searches are set apart. One that counts as lost still does |
+| `TestKnownCloneOfAProcessThatKeepsItsLease` | It copies the clone's state field by field | The same steps and assertions. It expects a known fault, so a field that it lacks can hide no other |
+| The store's and the witness's other tests, with `fault_test.go` | Names of fields and methods | As strict. No input, limit or assertion changed |
+| Planted faults | They follow the code to its new files | Each removes the same rule, and names the same tests. All 439 apply. The reviewer ran none |
+| `tree/known_test.go` | The manual may name a case of a test | As strict, and a named case must be in the test's file |
+| `experiments/replaced/replace_hides_a_public_source.py` | Replaces a tester's script, since such rows are now held back | Follows the product: a new row may wait for `publish`, if the import says so. The old rows must stay public, and the hidden one hidden. The former script was not read |
+
+The reviewer also compared each changed function of `store` and `witness` with its former text, for what a trace cannot show. The locks, their order, the paths of errors and the closing are the same.

@@ -305,11 +305,12 @@ It is also the first run on real machines of the new deal, and of the later chan
 
 ## Sixty billion: it runs, and a third of the target rate is good
 
-**It misses.** Of 2,000 searches a second 14.7% were good, or 46.6% with no cap on the disks. No rate passed, not even 250. The most good answers were 671 a second with the cap, and about 930 without it. None of 3,765 checked answers was wrong.
+**It misses.** Of 2,000 searches a second 14.7% were good in the first minute, and 46.6% in the third, with no cap on the disks. No rate passed, not even 250. The most good answers were 671 a second with the cap, and about 930 without it. None of 3,765 checked answers was wrong, but 45 needed records that were never loaded.
 
 Build 09016a56 and corpus seed 9461. No more than 500 machines could be had, so there were 474 servers with 1,020 cores, for the recipe's 519 with 1,104, and six drivers. Eighteen more were left out at `deal`, for 42.
 They had 1,000 members and 1,983 shelves, with one copy, in three sites, on disks of 3,000 operations a second. It took 936 core-hours. Each figure is one run.
-These were poor machines: in `deal` 69 of 498 lost over a third of their time to their hosts, and in the trials all lost 12 to 16%, where those of twenty-five billion lost 8. One driver lost 55%, and was replaced during the load.
+These were poor machines: in `deal` 69 of the servers that were kept lost over a third of their time to their hosts, and in the trials the mean was 12 to 16%, where that of twenty-five billion was 8.
+One driver lost 55%, and was replaced during the load. Another lost 35 to 52% in the trials.
 
 ```sh
 tidebench hosts ... --records 60000000000 --seed 9461 --shelf-records 30000000 --shelf-copies 1 --busy-planners --spares 18 --load-limit 25m \
@@ -327,9 +328,9 @@ It was **ended at 1,500 s, for a limit of 746.** A record took 17.2 µs in all, 
 | Its share was built | 1,185 | 1,301 | over 1,500 | 59, 13, 2, 1, 16, 8 |
 | Its archives were ready | 1,230 | 1,363 | over 1,500 | 57, 13, 2, 1, 18, 8 |
 
-**At most 0.2% of the records were never loaded,** in five archives that hold 0.9%: 99.8% were in at 1,367 s. The last four builders had 0.64 to 0.91 of the mean speed, or lost up to a quarter of their time, and were never idle.
+**At most 0.2% of the records were never loaded,** in five archives that hold 0.9%: 99.8% were in at 1,367 s. The last four builders had 0.64 to 0.91 of the mean speed and 0.85 to 1.17 of the mean work, lost 8 to 25% of their time, and were hardly ever idle.
 Two of those archives had no word filters when the first trial began, since a fold waits four minutes for a missing piece. It was our mistake to let the limit stand. A second load would have begun those five again, and the machines' time did not allow it.
-The largest head, of 110 shelves, had folded at 716 s, in 7 GB of memory. The disks held 8,806 GB of segments, 177 of tiers and 532 of kept layers, and their peaks were 1.05 times that. One came within 0.3 GB of being full.
+The largest head, of 110 shelves, had folded at 716 s, in 7 GB of memory. The disks held 8,806 GB of segments, 177 of tiers, 532 of kept layers and 50 of other files, and their peaks were 1.05 times that. One came within 0.3 GB of being full.
 
 ### The searches
 
@@ -337,7 +338,7 @@ In the order in which they ran. Good is the share that was complete and in time.
 
 | Traffic | A second, for | Good | Goodput | p50, p99 ms | Wide kinds good | Late | Writes | CPU ms, and reads, an ask | Reads a second on a machine | Programs, kernel, network, disk, idle, stolen % |
 | --- | --- | --: | --: | --- | --- | --: | --: | --- | --: | --- |
-| `field`, from cold | 500, 90 s | **76.7%** | 378 | 321, 754 | 2 to 12% | 19 | 99.95% | 3.4, 12.2 at the end | 1,200 | 10, 14, 3, 1, 56, 15 |
+| `field`, from cold | 500, 90 s | **76.7%** | 378 | 321, 754 | 2 to 12% | 19 | 99.95% | 3.4, 12.2 at the end | 1,200 at the end | 10, 14, 3, 1, 56, 15 |
 | | 1,000, 90 s | **67.5%** | 671 | 380, 774 | 1 to 7% | 206 | 99.7% | 2.6, 9.2 | 1,950 | 18, 19, 4, 1, 43, 15 |
 | | 2,000, minute 1 | **14.7%** | 293 | 340, 766 | 0 to 2%, in all three | 443 | 85%, in all three | 1.9, 5.9 | 2,426 | 26, 24, 5, 3, 29, 13 |
 | The cap lifted 24 s into it | minute 2 | 37.5% | 750 | 395, 810 | | 702 | | 1.9, 7.9 | 3,351 | 29, 25, 5, 1, 27, 13 |
@@ -347,25 +348,27 @@ In the order in which they ran. Good is the share that was complete and in time.
 | `holdout` | 250, 40 s | **58.3%** | 143 | 507, 782 | | 24 | 99.9% | 4.8, 18.2 | 1,913 | 16, 16, 3, 1, 50, 14 |
 | | 2,000, 40 s | **2.2%** | 43 | 117, 671 | | 203 | 85% | 2.9, 7.9 | 2,452 | 32, 24, 4, 2, 25, 12 |
 
-The trial at 2,000 was broken off after three minutes of its ten, to pay for the trials after it. Its goodput by the minute is the rate times the good share. The check was of 168 of its answers.
+The trial at 2,000 was broken off after three minutes of its ten, to pay for the trials after it. Its goodput by the minute is the rate times the good share. Over all three minutes 32.4% were good. The check was of 168 of its answers.
 
-**The limits.** A search of `field` takes about 950 reads, so these disks allow **1,500 a second** if they are evenly used. Its 300 to 400 ms of CPU allow 2,100 to 3,000. For `holdout` it is 3,600 reads and **390 a second**. So no tuning of admission reaches 2,000 on these machines.
+**The limits.** A search of `field` takes about 950 reads, so these disks allow **1,500 a second** if they are evenly used. Its 400 to 420 ms of CPU at 1,000 a second allow 2,100 to 2,200. At 2,000 it took 758 reads and 297 ms, but most were then cut short. For `holdout` it is 3,600 reads and **390 a second**. So no tuning of admission reaches 2,000 on these machines.
 
 ### What stands in the way
 
-1. **Reads.** 2,000 searches need 4,000 reads a second of each disk. The good answers at that rate tripled once the cap was lifted, though the caches were also still filling. Reads grow with the records, from 353 a search at twenty-five billion, since a wide search calls every shelf of 500 to 700 archives.
-2. **A wide search needs nearly every machine, and one copy has no stand-in.** This is what fails 250 a second, where machines are two thirds idle: 812 of 948 bad searches lacked three archives or fewer.
+1. **Reads.** 2,000 searches need 4,000 reads a second of the mean disk. The good answers at that rate tripled once the cap was lifted, though the caches were also still filling. At 1,000 they rose only from 67 to 76%.
+   Reads grow with the records, from 353 a search at twenty-five billion, since a wide search asks 500 to 750 archives, and each of those its shelves.
+2. **A wide search needs nearly every machine, and one copy has no stand-in.** At 250 a second, where machines are two thirds idle, 812 of 948 bad searches lacked three archives or fewer.
+   One machine, which lost half of its time, was blamed for 559 of them. Only 454 were of wide kinds, and the other kinds missed too, at 96.4% good.
    Wide kinds are 9% of `field`, so 99% good needs the slowest of 474 machines to be in time nine times in ten. The blamed ones mostly lost 30 to 60% of their time, or had a slow disk.
-   With no cap, a read took about 0.6 ms on the median machine, and 10 to 54 ms on nine. One took 98 ms for a read, with no shortage of memory, and had spoiled a fifth of the first trial's bad searches.
-3. **The busiest planner's machine turned bad.** It lost 19% in `deal` and 35 to 54% afterwards. At 1,000 a second with no cap, 68% of its searches were bad, against 20% at the next two.
+   With no cap, a read took about 0.6 ms on the median machine, and 10 to 54 ms on nine. One took 98 ms for a read, with no shortage of memory, and had been blamed for a fifth of the first trial's bad searches.
+3. **The busiest planner's machine turned bad.** It lost 19% in `deal` and 35 to 54% in all trials but the last. At 1,000 a second with no cap, 68% of its searches were bad, against 20% at the next two.
 4. **Little time is left for a slow machine.** Even at 250 a second, wide kinds take 480 to 640 ms at the median, for 380 at twenty-five billion.
-5. **Late replies** are now divided. Of 2,475, 1,457 were late on the way, most of all from the busiest planners, whose machines resent 0.2 to 0.5% of their segments. 870 were held by a planner, and those named most ran on machines that lost a quarter to two thirds of their time.
+5. **Late replies** are now divided. Of 2,475, 1,457 were late on the way, most of all from the busiest planners, whose machines resent up to 0.5% of their packets. 870 were held by a planner, and those named most often mostly ran on machines that lost a quarter to two thirds of their time.
    The driver sent 146 late. So "none late" is missed. We proved neither that lost packets cause the first kind, nor that stolen time causes the second.
 
 **Wrong guesses.** We foretold 95% at 1,000 a second, and 3,200 reads on the median machine at 2,000. We had scaled the machines' mean, and not their worst, of which a larger and busier pool has more. The fewer, fuller disks explain only a tenth of the reads.
 We also foretold 13.5 µs for a record. The median core took 13.0 for the build alone.
 
-**What we would do next.** Give shelves their default of two copies, so that a head can ask the other when one is slow; that doubles the disks, to about 21 TB, and halves each one's reads. It leaves the heads and the members without shelves, which need mirrors.
-Then cut the hits that miss the page, which are two thirds of the reads in [the model](near-lists.md#at-25-billion-what-to-do-next). Neither has been run at this size.
+**What we would do next.** Give shelves their default of two copies, so that a head can ask the other when one is slow; that nearly doubles the 9.6 TB on disk, and with twice the machines it halves each one's reads. It leaves the heads and the members without shelves, which need mirrors.
+Then cut the hits that miss the page. In [the model](near-lists.md#at-25-billion-what-to-do-next) hits are two thirds of the reads, and asks for three hits save a third. Neither has been run at this size.
 
 **A fault of the benchmark.** The driver that ended the broken-off trial had just been restarted, and took 62 machines that it had yet to hear for lost. Its report set 213,391 searches apart for that, and gave 83% for the rest, which means nothing. None was lost, and the shares above count all searches. A machine that was never heard no longer counts as silent.

@@ -32,9 +32,9 @@ Two methods were duplicates, and none was dead. The package grew by about 390 li
 
 ## How we know that nothing changed
 
-- 48 seeds, four of each of twelve kinds, gave the same trace of messages after each of the three commits as before them.
+- 48 seeds, four of each of twelve kinds, gave the same trace of messages after the last of the three commits as before them. The traces were compared in full only then.
 - That trace sees little of a disk. So a trial build also hashed each operation of `vfs.Mem` with its file's name: the 218,643 operations were the same, in the same order.
-- After the last commit we compared the bytes of all 80,000 writes too. Only the mirror's `swap.tmp` differed, as it does between two runs of the old code. We had first blamed the store's random name for its process, and pinning that changed nothing.
+- We compared the bytes of all 80,000 writes too. Only the mirror's `swap.tmp` differed, as it does between two runs of the old code. We had first blamed the store's random name for its process, and pinning that changed nothing.
 - The seeds' archives are small, and run on one goroutine. Cuts, sorted builds and the order of locks rest on the package's tests, which changed only by renames, and on one run of its stress tests under the race detector.
 
 Speed was not measured. A call now follows one more pointer.
