@@ -27,13 +27,14 @@ type contender struct {
 	id   []byte
 }
 
-// collector keeps the best matches so far: a page of them, and one more to show that more exist. Higher ranks come
-// first, and then lower ids. Once it is full, floor is the rank of its worst match, and only rises.
+// collector keeps a page of the best matches so far. Higher ranks come first, and then lower ids. Once it is full, and
+// more are known to exist, floor is the rank of its worst match, and only rises.
 type collector struct {
 	parts   []contents
 	archive string
 	after   *query.Position
 	size    int
+	more    bool // there are more matches than size. Which one comes next is never worked out, since that may take a read
 	// No match ranked outside [floor, ceiling] can make the page.
 	floor, ceiling int64
 	best           []contender // once full, a heap with the worst at its root
@@ -42,7 +43,7 @@ type collector struct {
 }
 
 func (c *collector) reset(parts []contents, archive string, p query.Page) {
-	*c = collector{parts, archive, p.After, max(p.Limit, 0) + 1, noRank, math.MaxInt64, c.best[:0], c.spare}
+	*c = collector{parts, archive, p.After, max(p.Limit, 0), false, noRank, math.MaxInt64, c.best[:0], c.spare}
 	if p.After != nil {
 		c.ceiling = p.After.Rank
 	}
@@ -62,9 +63,9 @@ func (c *collector) id(m *contender) string {
 	return wire.Lent(m.id)
 }
 
-// tie returns the id of the worst match kept, if the collector is full and that match has this rank.
+// tie returns the id of the worst match kept, if that sets the floor and has this rank.
 func (c *collector) tie(rank int64) (id string, ok bool) {
-	if len(c.best) < c.size || rank != c.best[0].rank {
+	if !c.more || len(c.best) < max(c.size, 1) || rank != c.best[0].rank {
 		return "", false
 	}
 	return c.id(&c.best[0]), true
@@ -91,12 +92,13 @@ func (c *collector) offerWithRest(offered candidate, rest int32) {
 	}
 	m := contender{offered, rest, c.spare[:0]}
 	switch {
-	case c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Rest: m.rest, Archive: c.archive, ID: c.id(&m)}) >= 0,
-		len(c.best) == c.size && c.compare(&m, &c.best[0]) >= 0:
+	case c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Rest: m.rest, Archive: c.archive, ID: c.id(&m)}) >= 0:
 		c.spare = m.id
 		return
+	case len(c.best) == c.size && (c.size == 0 || c.compare(&m, &c.best[0]) >= 0):
+		c.spare, c.more = m.id, true
 	case len(c.best) == c.size:
-		c.spare, c.best[0] = c.best[0].id, m
+		c.spare, c.best[0], c.more = c.best[0].id, m, true
 		c.sink(0)
 	default:
 		last := len(c.best)
@@ -108,7 +110,25 @@ func (c *collector) offerWithRest(offered candidate, rest int32) {
 			c.sink(i)
 		}
 	}
-	c.floor = max(c.floor, c.best[0].rank)
+	if c.more {
+		c.overflow()
+	}
+}
+
+// overflow notes that there are more matches than the page holds. Only those that can make the page are then wanted.
+func (c *collector) overflow() {
+	if c.more = true; c.size == 0 {
+		c.floor = math.MaxInt64
+	} else if len(c.best) == c.size {
+		c.floor = max(c.floor, c.best[0].rank)
+	}
+}
+
+// reach notes that a page of matches have at least some rank.
+func (c *collector) reach(rank int64) {
+	if c.more {
+		c.floor = max(c.floor, rank)
+	}
 }
 
 // sink restores the heap below i. (container/heap would box every candidate.)
@@ -134,7 +154,7 @@ func (c *collector) page(r *Result, f Fetch, brief bool) {
 		c.id(&c.best[i])
 	}
 	slices.SortFunc(c.best, func(a, b contender) int { return c.compare(&a, &b) })
-	for _, m := range c.best[:min(len(c.best), c.size-1)] {
+	for _, m := range c.best {
 		// The id is copied, since it must outlive the search. If r.text is reallocated, earlier ids keep the old
 		// array.
 		start := len(r.text)
@@ -148,5 +168,5 @@ func (c *collector) page(r *Result, f Fetch, brief bool) {
 		}
 		hit.Body = slices.Clip(r.text[start:])
 	}
-	r.More = len(c.best) == c.size
+	r.More = c.more
 }

@@ -35,6 +35,7 @@ type crew struct {
 	floor int64       // no match below it can make the page
 	// What the helpers have found.
 	found    []candidate
+	more     bool // than a page
 	count    int64
 	counters []bucket.Counter
 	err      error
@@ -91,7 +92,7 @@ func (c *crew) help() (more bool) {
 		c.found = append(c.found, m.candidate)
 	}
 	mergeCounters(c.counters, s.groups.counters)
-	c.count, c.floor = c.count+s.count, max(c.floor, s.top.floor)
+	c.count, c.floor, c.more = c.count+s.count, max(c.floor, s.top.floor), c.more || s.top.more
 	return len(c.left) > 0
 }
 
@@ -124,7 +125,9 @@ func (s *searcher) gatherHelp() error {
 	if c == nil {
 		return nil
 	}
-	s.dismiss()
+	if s.dismiss(); c.more {
+		s.top.overflow()
+	}
 	for _, m := range c.found {
 		s.top.offer(m)
 	}

@@ -59,8 +59,12 @@ func (s *searcher) promise(p *pendingLeaf) {
 func (s *searcher) raiseFloor(low int64) {
 	if ps, size := &s.promised, s.top.size; low > s.top.floor {
 		at, _ := slices.BinarySearchFunc(ps.lows, low, func(a, b int64) int { return cmp.Compare(b, a) })
-		if ps.lows = slices.Insert(ps.lows, at, low); len(ps.lows) >= size {
-			ps.lows, s.top.floor = ps.lows[:size], max(s.top.floor, ps.lows[size-1])
+		if ps.lows = slices.Insert(ps.lows, at, low); len(ps.lows) > size {
+			ps.lows = ps.lows[:size]
+			s.top.overflow()
+		}
+		if size > 0 && len(ps.lows) == size {
+			s.top.reach(ps.lows[size-1])
 		}
 	}
 }
@@ -82,14 +86,14 @@ func (s *searcher) dropPromises() {
 // keepPromises offers the promised docs to the collector.
 func (s *searcher) keepPromises() {
 	s.dropPromises()
-	open := s.promised.open
+	open, size := s.promised.open, s.top.size
 	s.promised.open = open[:0]
 	for some := range slices.Chunk(open, aheadDocs) {
 		for _, p := range some {
 			s.parts[p.part].(*reader).warmHead(p.doc >> leafBits)
 		}
 		for _, p := range some {
-			s.parts[p.part].(*reader).wantDoc(p.doc, len(open) <= 3*s.top.size)
+			s.parts[p.part].(*reader).wantDoc(p.doc, len(open) <= 3*(size+1))
 		}
 		for i, p := range some {
 			rows := s.parts[p.part].(*reader).rowsOf(p.doc >> leafBits)
@@ -97,8 +101,11 @@ func (s *searcher) keepPromises() {
 		}
 	}
 	slices.SortFunc(open, func(a, b promise) int { return cmp.Compare(b.rank, a.rank) })
-	if len(open) >= s.top.size {
-		s.top.floor = max(s.top.floor, open[s.top.size-1].rank)
+	if len(open) > size && open[size].rank >= s.top.floor {
+		s.top.overflow()
+	}
+	if size > 0 && len(open) >= size {
+		s.top.reach(open[size-1].rank)
 	}
 	for some := range slices.Chunk(open, aheadDocs) {
 		for _, p := range some {

@@ -49,7 +49,7 @@ func (s *searcher) sizeFirstOuting(k *scout, matches float64) {
 }
 
 // pageMatches is how many matches a search is expected to find before its floor rules out most docs.
-func (s *searcher) pageMatches() float64 { return 2 * float64(s.top.size) }
+func (s *searcher) pageMatches() float64 { return 2 * float64(s.top.size+1) }
 
 // scoutAll sends scouts into the first of some segments together: into as many as the page is likely to need, and as one
 // batch of reads can serve. It reports whether the search's lists are left to scouts.
