@@ -33,6 +33,7 @@ type search struct {
 	eager    bool // from all its calls
 	rare     bool // little had been found when it was sent
 	counters []bucket.Counter
+	shares
 	// left is the segments that may match and have not been asked, the best first.
 	left []prospect
 
@@ -92,6 +93,9 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 	} else {
 		err = s.askAll(f, own)
 	}
+	if err == nil {
+		err = s.askForRest(f)
+	}
 	if err != nil {
 		return err
 	}
@@ -148,6 +152,7 @@ func (s *search) release() {
 		s.close()
 	}
 	clear(s.merged[:cap(s.merged)])
+	s.shares = shares{}
 	clear(s.reply.Hits[:cap(s.reply.Hits)])
 	s.scatter, s.result, s.page, s.counters, s.reply.Tables = nil, nil, query.Page{}, nil, nil
 	searches.Put(s)
@@ -200,7 +205,11 @@ func (s *search) request(segments []int) Request {
 			req.Written = append(req.Written, s.table.Segments[segment].Newest)
 		}
 	}
-	if s.eager || slices.Contains(segments, s.chosen[0]) {
+	leads := slices.Contains(segments, s.chosen[0])
+	if !leads {
+		req.At = uint64(s.share)
+	}
+	if s.eager || leads {
 		req.Fetch = s.wave
 	} else if s.rare {
 		req.Fetch = index.Fetch{Hits: min(s.wave.Hits, rareBodies), Bytes: s.wave.Bytes / len(s.peers)}
@@ -216,21 +225,38 @@ func (s *search) take(segments []int, payload []byte) error {
 	for i := range s.counters {
 		s.counters[i].AddTable(&s.reply.Tables[i])
 	}
-	r.Count, r.More = r.Count+s.reply.Count, r.More || s.reply.More || len(r.Hits)+len(theirs) > s.page.Limit
-	if len(theirs) > 0 {
-		s.merged = append(s.merged[:0], r.Hits...)
-		ours := s.merged
-		for r.Hits = r.Hits[:0]; len(r.Hits) < s.page.Limit && len(ours)+len(theirs) > 0; {
-			if len(theirs) == 0 || len(ours) > 0 && cmp.Or(cmp.Compare(theirs[0].Rank, ours[0].Rank), cmp.Compare(theirs[0].Rest, ours[0].Rest), strings.Compare(ours[0].ID, theirs[0].ID)) < 0 {
-				r.Hits, ours = append(r.Hits, ours[0]), ours[1:]
-			} else {
-				theirs[0].Part = ^segments[theirs[0].Part]
-				r.Hits, theirs = append(r.Hits, theirs[0]), theirs[1:]
-			}
-		}
+	for i := range theirs {
+		theirs[i].Part = ^segments[theirs[i].Part]
 	}
+	if s.reply.More && s.shared && 0 < len(theirs) && len(theirs) < s.page.Limit {
+		s.short, s.reply.More = append(s.short, shortReply{segments, theirs[len(theirs)-1]}), false
+	}
+	leftOut := len(theirs) > 0 && s.merge(theirs)
+	r.Count, r.More = r.Count+s.reply.Count, r.More || s.reply.More || leftOut || len(s.short) > 0 && len(r.Hits) == s.page.Limit
 	s.raiseFloor()
 	return nil
+}
+
+// merge adds some hits to the page, in place of any that it has already. It reports whether the page is too small for all.
+func (s *search) merge(theirs []index.Hit) bool {
+	s.merged = append(s.merged[:0], s.result.Hits...)
+	ours, page := s.merged, s.result.Hits[:0]
+	for len(page) < s.page.Limit && len(ours)+len(theirs) > 0 {
+		if len(theirs) == 0 || len(ours) > 0 && before(&ours[0], &theirs[0]) {
+			page, ours = append(page, ours[0]), ours[1:]
+			continue
+		}
+		if len(ours) > 0 && ours[0].Part == theirs[0].Part && ours[0].Doc == theirs[0].Doc {
+			ours = ours[1:]
+		}
+		page, theirs = append(page, theirs[0]), theirs[1:]
+	}
+	s.result.Hits = page
+	return len(ours)+len(theirs) > 0
+}
+
+func before(a, b *index.Hit) bool {
+	return cmp.Or(cmp.Compare(b.Rank, a.Rank), cmp.Compare(b.Rest, a.Rest), strings.Compare(a.ID, b.ID)) < 0
 }
 
 // fetchBodies leaves the page with exactly the bodies that f asks for, which are those of its first hits. The head's own

@@ -119,16 +119,22 @@ func (s *search) nextWave(segments, most int, f index.Fetch) []int {
 		s.chosen = append(s.chosen, p.segment)
 		return true
 	})
+	s.prepare(min(most, len(s.chosen)), s.shareOfChosen(now), f)
+	return s.chosen
+}
+
+// prepare sets what the requests about the chosen segments ask for, if they make at most so many calls.
+func (s *search) prepare(calls, share int, f index.Fetch) {
 	unlimited := s.page
 	unlimited.Limit = 0 // that of a listing is more than an encoded page may have
-	calls, bodies := min(most, len(s.chosen)), min(f.Hits, s.page.Limit)
-	if s.eager = calls*bodies <= eagerBodies || s.page.Floor != nil && calls*bodies <= flooredBodies; !s.eager {
+	s.share, s.shared = share, s.shared || share < s.page.Limit
+	bodies, brought := min(f.Hits, s.page.Limit), calls*min(f.Hits, share)
+	if s.eager = brought <= eagerBodies || s.page.Floor != nil && brought <= flooredBodies; !s.eager {
 		calls = 1
 	}
 	if s.wave, s.encodedPage = (index.Fetch{}), unlimited.Append(s.encodedPage[:0]); bodies <= flooredBodies {
 		s.wave = index.Fetch{Hits: f.Hits, Bytes: min(f.Bytes, mostBodyBytes/calls)}
 	}
-	return s.chosen
 }
 
 // wave is the calls that were sent last, beside any that are still open of earlier ones. It is over before its stragglers

@@ -52,6 +52,7 @@ type rig struct {
 
 	mu      sync.Mutex
 	shelves []*machine
+	watcher func(*shelf.Request) // see watch
 }
 
 type machine struct {
@@ -118,6 +119,9 @@ func (r *rig) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func(
 	}
 	r.mu.Lock()
 	m := *r.shelves[to.Key[0]]
+	if req, err := shelf.ParseRequest(request); err == nil && r.watcher != nil {
+		r.watcher(&req)
+	}
 	r.mu.Unlock()
 	if m.server == nil {
 		done(nil, shelf.ErrUnreachable)
@@ -131,6 +135,13 @@ func (r *rig) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func(
 		return m.session.Handle(bytes.Clone(request), func(reply []byte) { done(append(req.AppendLag(nil, m.behind), reply...), nil) })
 	}
 	return func() {}
+}
+
+// watch shows each request for a shelf to a function, unless that is nil.
+func (r *rig) watch(watcher func(*shelf.Request)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.watcher = watcher
 }
 
 func (r *rig) change(i int, do func(*machine)) {
