@@ -28,7 +28,7 @@ const (
 // its time is up, or as soon as the page is proved, which is when
 //
 //   - every target has answered, has failed, may not be asked, or has a bound below the page's floor;
-//   - no reply left out hits because its ask named a higher floor than that; and
+//   - no reply left out hits that could be on it, because its ask named a higher floor or a lower limit; and
 //   - every record on the page has arrived, and has passed its check.
 //
 // No target's fate is final before then. If an archive drops out and the floor falls, the targets that the old floor
@@ -198,7 +198,8 @@ func (a *asker) askFirst(now time.Duration, p *page, taken []prospect, inWave bo
 		if inWave && !r.doubtful(now) && now+r.RTT < a.times.Ends {
 			a.wave, a.waveEnds = append(a.wave, e), max(a.waveEnds, now+a.patience(r.RTT))
 		}
-		a.post(e, terms{bodies: a.bodies(now, e.prospect, before == 0, len(taken)), floor: floor})
+		bodies := a.bodies(now, e.prospect, before == 0, len(taken))
+		a.post(e, terms{hits: a.fewerHits(t, bodies), bodies: bodies, floor: floor})
 	}
 	if a.times.Slowest > tuned.CheapTrip { // the farthest have the least time to wait for the uplink
 		slices.SortStableFunc(a.outbox[posted:], func(x, y letter) int { return cmp.Compare(y.to.trip, x.to.trip) })
@@ -338,7 +339,7 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 			large = append(large, e)
 		case e.asks == 1 && lacks:
 			a.stats.Refetches.Add(1)
-			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor})
+			a.post(e, terms{bodies: min(e.mayWin(a.Page.Limit)+spareBodies, a.Page.Limit), floor: noFloor})
 		default:
 			a.stats.Refetches.Add(1)
 			a.post(e, terms{bodies: a.Page.Limit, floor: noFloor})

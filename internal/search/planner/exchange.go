@@ -11,6 +11,7 @@ import (
 
 // terms are the parameters that differ between the asks of one search.
 type terms struct {
+	hits   int   // how many are wanted, if that is fewer than the page holds; otherwise 0
 	bodies int   // how many of the first hits should come with their records
 	floor  int64 // hits that rank lower are left out; noFloor for none
 	bytes  int   // the size of the piece wanted, or 0 if the ask is not for a piece
@@ -19,11 +20,12 @@ type terms struct {
 
 // exchange is the state of the asks to one target, with its latest reply. At most one ask is pending at a time.
 //
-// A reply carries a page of hits, with records for only as many as are likely to be on the merged page. A member that
-// has more hits on that page is asked again, and so is one that was sent too high a floor. Unless it is a piece, the
-// new reply replaces the old one, count and all, so a record written or deleted meanwhile needs no special case: the
-// page is merged anew. A piece counts only if it is of the same snapshot as the reply that it continues. So all that a
-// page has of one archive is of one moment.
+// A reply carries a page of hits, with records for only as many as are likely to be on the merged page. That of a large
+// archive may be short: it ends at the first hit without a record. A member that has more hits than records on the merged
+// page is asked again, and so is one that was sent too high a floor. Unless it is a piece, the new reply replaces the
+// old one, count and all, so a record written or deleted meanwhile needs no special case: the page is merged anew. A
+// piece counts only if it is of the same snapshot as the reply that it continues. So all that a page has of one archive
+// is of one moment.
 type exchange struct {
 	prospect
 	asking
@@ -51,7 +53,7 @@ type exchange struct {
 func (e *exchange) take(reply *ask.Reply, page *query.Page, etags bool) (freed int, err error) {
 	payload := reply.Payload
 	e.bytes += len(payload)
-	hits, err := ask.ParseHits(payload, e.archive, new(e.pageOf(*page, terms{floor: noFloor, kept: e.sent.kept})))
+	hits, err := ask.ParseHits(payload, e.archive, new(e.pageOf(*page, terms{hits: e.sent.hits, floor: noFloor, kept: e.sent.kept})))
 	if err != nil {
 		return 0, err
 	}
@@ -83,8 +85,19 @@ func (e *exchange) cut(limit int, floor int64) bool {
 	return e.got.floor > floor && len(e.hits.List) < limit
 }
 
-// flaws returns the exchanges whose replies do not suffice for a page: they are cut above its floor, or have a winner
-// whose record has not arrived and passed its check. pass must be the filter with which the page was merged.
+// exhausted reports whether a short reply may lack winners, because all of its hits are.
+func (e *exchange) exhausted() bool { return e.got.hits > 0 && e.hits.More && e.wins == e.got.hits }
+
+// mayWin returns how many of the member's hits may be on a page.
+func (e *exchange) mayWin(limit int) int {
+	if e.exhausted() {
+		return limit
+	}
+	return e.wins
+}
+
+// flaws returns the exchanges whose replies do not suffice for a page: they are cut above its floor, are exhausted, or have
+// a winner whose record has not arrived and passed its check. pass must be the filter with which the page was merged.
 func (p *page) flaws(exchanges []*exchange, pass func(*exchange) bool) (flawed []*exchange) {
 	for _, e := range exchanges {
 		e.wins = 0
@@ -93,7 +106,7 @@ func (p *page) flaws(exchanges []*exchange, pass func(*exchange) bool) (flawed [
 		w.from.wins++
 	}
 	for _, e := range exchanges {
-		if pass(e) && (e.wins > e.sound || e.cut(p.limit, p.floor())) {
+		if pass(e) && (e.wins > e.sound || e.exhausted() || e.cut(p.limit, p.floor())) {
 			flawed = append(flawed, e)
 		}
 	}

@@ -34,6 +34,9 @@ type owner struct {
 	paused   bool
 	delay    time.Duration // beyond the round trip
 	asks     int
+	// firstLimit and lastLimit are those of its first and last ask. A generous owner sends every hit's record.
+	firstLimit, lastLimit int
+	generous              bool
 	// seq stands for the state of records, unless the owner is terse and does not say it. Unless it is forgetful, kept
 	// has the owner as it was at each ask, for the pieces that follow.
 	seq              uint64
@@ -200,6 +203,9 @@ func (w *world) answer(l parcel) {
 		}
 		search, err := ask.ParseSearch(req.Payload)
 		must(w.t, err)
+		if o.firstLimit, o.lastLimit = cmp.Or(o.firstLimit, search.Page.Limit), search.Page.Limit; o.generous {
+			search.Bodies = search.Page.Limit
+		}
 		reply.Payload = o.snapshot(req.ID, search.Resumes).search(w.decode(search.Query), search)
 	}
 	if o.alter != nil {

@@ -118,7 +118,7 @@ func (a *asker) postPieces(exchanges []*exchange) {
 		if again {
 			t.kept = 0
 		}
-		if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, a.Page.Limit-t.kept); again || a.net.route(e.id).RTT > tuned.CheapTrip {
+		if t.bodies = min(max(e.mayWin(a.Page.Limit)-t.kept, 0)+spareBodies, a.Page.Limit-t.kept); again || a.net.route(e.id).RTT > tuned.CheapTrip {
 			t.bytes = ask.MaxBytes // as much as TCP carries in one round trip
 		}
 		a.post(e, t)
@@ -149,10 +149,10 @@ func (e *exchange) owed() int {
 	return cmp.Or(size/max(here, 1), record.MaxSize) * max(e.wins-here, 0)
 }
 
-// pageOf returns the search's page as an ask with terms t requests it: with the floor and, for a piece, the hit to
-// start after.
+// pageOf returns the search's page as an ask with terms t requests it: with the floor, the limit and, for a piece,
+// the hit to start after.
 func (e *exchange) pageOf(page query.Page, t terms) query.Page {
-	if t.floor != noFloor {
+	if page.Limit = cmp.Or(t.hits, page.Limit); t.floor != noFloor {
 		page.Floor = &t.floor
 	}
 	if t.kept > 0 {
@@ -165,7 +165,7 @@ func (e *exchange) pageOf(page query.Page, t terms) query.Page {
 // the hits that were listed after those kept.
 func (e *exchange) continues(piece *ask.Hits) bool {
 	listed := e.hits.List[e.sent.kept:]
-	if n := len(piece.List); piece.Seq != e.hits.Seq || n < len(listed) || n > len(listed) && e.got.floor == noFloor {
+	if n := len(piece.List); piece.Seq != e.hits.Seq || n < len(listed) || n > len(listed) && e.got.floor == noFloor && e.got.hits == 0 {
 		return false
 	}
 	return slices.EqualFunc(listed, piece.List[:len(listed)], func(a, b ask.Hit) bool { return a.Rank == b.Rank && a.Rest == b.Rest && bytes.Equal(a.ID, b.ID) })

@@ -132,3 +132,13 @@ func (a *asker) bodies(now time.Duration, p prospect, first bool, n int) int {
 	}
 	return bodies
 }
+
+// fewerHits returns how many hits a member should list with so many records, or 0 for a whole page. Each hit costs a large
+// archive a read of its disk, and one more than it sends records for is enough to show whether it must be asked again.
+// Those that are likely to set a floor which outranks others list all that they have.
+func (a *asker) fewerHits(p prospect, bodies int) int {
+	if float64(p.records) <= tuned.WarmRecords || bodies+1 >= a.Page.Limit || a.queue.outranks && int(p.place) < tuned.FloorSetters {
+		return 0
+	}
+	return bodies + 1
+}

@@ -62,6 +62,9 @@ type Settings struct {
 	// HastyBodies is the most records requested from a whole wave when each member is asked for a full page to save a
 	// round trip.
 	HastyBodies int
+	// FloorSetters is how many of the best targets are always asked for a whole page of hits, if a floor can outrank others.
+	// With fewer the floor is lower, and more archives are asked (journal/fewer-hits.md).
+	FloorSetters int
 
 	// AskCPU, ProbeCPU and ProofCPU are what each takes at both ends.
 	AskCPU, ProbeCPU, ProofCPU time.Duration
@@ -102,7 +105,7 @@ var Tuned = Settings{
 	SlowWork: 450 * time.Millisecond, LargeRecords: 32e6, VastRecords: 384e6, LargeWait: 70 * time.Millisecond, ClaimWait: 250 * time.Microsecond,
 	FewUnready: 32, FarBehind: 8, BarrenReplies: 8,
 	HintedFrom: 128, HintedInArea: 96, FewPromising: 64, WideShare: 0.9,
-	Narrow: 64, LaterBodies: 1024, HastyBodies: 4096,
+	Narrow: 64, LaterBodies: 1024, HastyBodies: 4096, FloorSetters: 48,
 
 	AskCPU: 200 * time.Microsecond, ProbeCPU: 200 * time.Microsecond, ProofCPU: 12 * time.Microsecond, FarRisk: 600 * time.Microsecond,
 	WarmRecords: 2e6, ColdFactor: 5,

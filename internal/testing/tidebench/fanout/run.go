@@ -182,9 +182,9 @@ func (a *alliance) answer(s *search, l letter, t *trip) ([]byte, error) {
 	for len(hits) > 0 && wanted.Page.Floor != nil && hits[len(hits)-1].Rank < *wanted.Page.Floor {
 		hits = hits[:len(hits)-1]
 	}
-	reply.Payload = ask.AppendHits(nil, len(hits) > s.PageSize(), int64(len(hits)*one(wanted.Page.Count)))
+	reply.Payload = ask.AppendHits(nil, len(hits) > wanted.Page.Limit, int64(len(hits)*one(wanted.Page.Count)))
 	var r corpus.Record
-	for i, h := range hits[:min(len(hits), s.PageSize())] {
+	for i, h := range hits[:min(len(hits), wanted.Page.Limit)] {
 		var body []byte
 		if i < wanted.Bodies {
 			parsed, err := abridged.Record(a.corpus, &r, h.Version)
