@@ -62,7 +62,9 @@ func run(c *corpus.Corpus) {
 	}
 	segments, m := openSegments(), must(mix.New(c, *recipe, *seed))
 	plans := slices.Clone(load[[]planned](*recipe + ".plan")[:*warm+*blocks**asks+*offered])
-	startCache(context.Background())
+	if startCache(context.Background()); *shelves > 0 {
+		head = newHead(segments)
+	}
 	var next atomic.Int64
 	var warmers sync.WaitGroup
 	for range *workers {
@@ -102,6 +104,10 @@ func meet(step int) {
 // timeEach runs one ask at a time.
 func timeEach(plans []planned, m *mix.Mix, segments []*index.Segment) {
 	var r index.Result
+	if head != nil {
+		head.counts = counts{}
+		defer func() { head.print(float64(len(plans))) }()
+	}
 	byKind, rounds, digest := map[string]cost{}, map[string][]float64{}, int64(0)
 	for _, p := range plans {
 		a := p.ready(m, segments)
