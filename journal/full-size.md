@@ -299,7 +299,7 @@ We expect `field` to be about 95% good at 1,000 a second, and to miss 99% at 2,0
 
 ## Sixty billion: the question, written before the run
 
-What share of 2,000 searches a second is good at the brief's own size, at what rate do these machines stop keeping up, and is it the disks that stop them?
+What share of 2,000 searches a second is good at the full size, at what rate do these machines stop keeping up, and is it the disks that stop them?
 The records take 10.7 TB, so no smaller cluster holds them. Twenty-five billion foretells about 95% at 1,000 a second, and a miss at 2,000 through reads. The trials climb, and part of one runs with no cap on the disks, to tell reads from the other causes.
 It is also the first run on real machines of the new deal, and of the later changes to admission. By [the recipe](ready-for-sixty.md#the-recipe), 567 machines for 48 minutes take about 905 core-hours.
 

@@ -118,6 +118,7 @@ These include the later changes of [buying-less](buying-less.md) and [hints](hin
   Proofs follow only for the archives that their hints put under the floor. A false hint costs an ask. While members are behind, over 32 archives whose proofs are late are not asked in their place.
 - A distant member is asked early enough to answer by the deadline, whatever its wave. If bounds are loose and the first floor spares under a tenth, all are asked at once.
 - An archive of over 32 million records is slow to seek several words with no area. It is asked within 70 ms, and for enough records to spare a second ask.
+- An archive of over 2 million records lists only one hit more than it sends records for, unless it is among the best 48 of a search with no count.
 - If a member is overdue or has failed, the planner fetches every proof that might make it unnecessary.
 - A member that is known to be down is still asked, in case it is back, but is hardly waited for.
 - A first reply carries up to 512 KiB of records. The rest come in pieces of 1 MiB, or 4 MiB from a distant member, which also compresses them.
