@@ -126,6 +126,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [cold-start](cold-start.md) | What a cache reads in after a start, and shares of a machine's memory by need |
 | [cold-rounds](cold-rounds.md) | Promises and scouts: fewer reads and rounds; dear asks give way; what needs a new format |
 | [near-lists](near-lists.md) | Wide asks from memory: the section `postings`, fine ticks and sifting scouts; why there is no format 6, and no marks |
+| [fewer-hits](fewer-hits.md) | Shares of a page for shelves, and short asks of large archives; why pages gain less than counts |
 | [stalled-disk](stalled-disk.md) | Why one page fault made all replies late, and scans that wait in system calls |
 | [cold-store](cold-store.md) | A store ten times the size of memory |
 | [one-node](one-node.md) | What limits one node, and what each change gained |
