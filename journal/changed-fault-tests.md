@@ -347,6 +347,7 @@ A reviewer who wrote none of these read every change since 09016a56. The verdict
 | `TestKnownCloneOfAProcessThatKeepsItsLease` | It copies the clone's state field by field | The same steps and assertions. It expects a known fault, so a field that it lacks can hide no other |
 | The store's and the witness's other tests, with `fault_test.go` | Names of fields and methods | As strict. No input, limit or assertion changed |
 | Planted faults | They follow the code to its new files | Each removes the same rule, and names the same tests. All 439 apply. The reviewer ran none |
+| beb5ee53, 6b6c6813, 11ef98eb | [Fewer hits](fewer-hits.md) | Tests were only added, and the model of fan-out now heeds an ask's limit. The reviewer looked in the collector, the head and the planner for a wrong page, count or sign of more, and found none |
 | `tree/known_test.go` | The manual may name a case of a test | As strict, and a named case must be in the test's file |
 | `experiments/replaced/replace_hides_a_public_source.py` | Replaces a tester's script, since such rows are now held back | Follows the product: a new row may wait for `publish`, if the import says so. The old rows must stay public, and the hidden one hidden. The former script was not read |
 
