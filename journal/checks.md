@@ -2,7 +2,46 @@
 
 **Status: current** down to "Earlier runs", which is a record.
 
-## The lanes of today
+## On 8 cores
+
+The checks must now pass on 8 cores and 32 GiB in 90 minutes. Below 16 cores every step ran in turn, which we put at 75 minutes, and a busy host can add 60%. The aim was 45.
+
+**That aim is missed.** The steps after the stress take about 18,000 s of CPU, which is 38 minutes of 8 cores, and those before them 16 minutes. The sum of 54 is arithmetic.
+To reach 45, half of the fixed seeds would have to leave. They fit the limit, so nothing left: every seed, limit and workload is as it was.
+Only the stress checks less, since it runs for a fixed time: 1,500 s of CPU, against 2,200 on 32 cores. So `.ci/deep/run` has it too.
+
+| Step | In turn on 8 cores, s | As now, s | Its cores now | CPU, s |
+| --- | --- | --- | --- | --- |
+| `build` | 80 | 113, beside other work | 8 | 320 to 500 |
+| `take-over` | 153 | 147 | 8 | 257 |
+| `promises` | Failed after one history of three | 301 | The first 4 | 280 |
+| `hidden` | 81 | 85 | The first 4 | 137 |
+| `relays` | 57 | 61 | The first 4 | 47 |
+| `upgrade paired` | 242 | 251 | The other 4 | 146 and its nodes |
+| `upgrade later` | 154 | 146 | The other 4 | 82 and its nodes |
+| `shelves` | 73 | 72 | The other 4 | 63 |
+| `stress` | 212 | Unchanged | 8 | 1,500 |
+
+Each column is one run.
+
+| Change | Gain | How it is known |
+| --- | --- | --- |
+| Six timed steps run two at a time. `take-over` takes the most CPU and allows no shed search, so it stays alone | 447 s | The shorter lane, above |
+| The seeds take only idle time, beside all steps after the stress | Those steps mostly wait or use two cores for over 20 minutes, in which the seeds get most of their 7,000 s | Arithmetic |
+| The alliance of 1,000 is a step of its own, after `race` | Its 10 GB never meet the detector's 16, of which `simlink` has 9 | The detector's were sampled in one run |
+| `race` runs its dealt packages after the others | Half as many processes at once, so each is further from its timeout | Arithmetic |
+| A lane waits at most 8 minutes for a calm hypervisor, and counts only its own cores | Waiting until the 40th minute would leave too little time | Arithmetic |
+
+**What went wrong.**
+
+- The first run shared its machine with work at a low priority, which we thought would give way. But Linux divides CPU between process sessions before it reads priorities. `race` got under a third of the cores, most of its long packages reached their 30 minutes, and the run was stopped. So the seeds get a process session of their own, of the least weight.
+- That run found two faults of tests, and none of the product: [the judge gave up on a sound history](bugs/judge-gave-up-on-calls-that-waited.md), and [a test counted the allocations of others](bugs/test-counted-other-tests-timers.md).
+- The timed lanes of four cores were first tried while other work kept the machine busy, with a load of 20 to 60. Seven of ten steps had late replies, by up to 476 ms among those listed, and broke no other promise. On the quiet machine all six passed.
+- A profile of six seeds of each kind showed nothing to leave out. They take 11 s of CPU for one seed of every kind, and the largest part, 22%, is the product's signatures.
+
+## On 32 cores
+
+These figures are from before the changes above, which have not been timed on 32 cores.
 
 The whole run took 24 minutes on 32 cores, and failed on four of five changes. The aim was 15 minutes, and failures only for faults.
 
