@@ -27,7 +27,7 @@ Each column is one run.
 | Change | Gain | How it is known |
 | --- | --- | --- |
 | Six timed steps run two at a time. `take-over` takes the most CPU and allows no shed search, so it stays alone | 447 s | The shorter lane, above |
-| The seeds take only idle time, beside all steps after the stress | Those steps mostly wait or use two cores for over 20 minutes, in which the seeds get most of their 7,000 s | Arithmetic |
+| The seeds take only idle time, beside all steps after the stress | No core stands idle while a step waits, as those of real clients do for about eight minutes | Arithmetic |
 | The alliance of 1,000 is a step of its own, after `race` | Its 10 GB never meet the detector's 16, of which `simlink` has 9 | The detector's were sampled in one run |
 | `race` runs its dealt packages after the others | Half as many processes at once, so each is further from its timeout | Arithmetic |
 | A lane waits at most 8 minutes for a calm hypervisor, and counts only its own cores | Waiting until the 40th minute would leave too little time | Arithmetic |
