@@ -2,7 +2,7 @@
 # Runs steps side by side, for run and deep/run. The caller defines `perform STEP`.
 logs=$(mktemp -d)
 cores_in_all=$(nproc)
-calm_patience=480 # the seconds that a lane may still spend in await_calm
+calm_patience=300 # the seconds that a lane may still spend in await_calm
 trap 'for lane in $(jobs -p); do kill -- "-$lane" 2>/dev/null || true; done; exit 1' INT TERM
 
 # What more than one lane needs is installed first, since only one apt-get can run at a time.
