@@ -35,7 +35,7 @@ func TestAnOldFolderUndoesNothingAmongThreeMembers(t *testing.T) {
 }
 
 func TestAnOperatorVouchesForADiskThatPartnersCannotConfirm(t *testing.T) {
-	if clustertest.RanVirtually(t) {
+	if clustertest.RanVirtuallyAlone(t) {
 		return
 	}
 	c := clustertest.Start(t, 3)

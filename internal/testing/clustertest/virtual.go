@@ -73,13 +73,22 @@ func Main(m *testing.M, program Program) {
 // commands too, on real files but a network in memory. There time passes only while all wait, and then at once.
 func RanVirtually(t *testing.T) bool {
 	t.Helper()
+	if linked == nil {
+		t.Parallel()
+	}
+	return RanVirtuallyAlone(t)
+}
+
+// RanVirtuallyAlone is RanVirtually for a test that sets its environment, and so cannot be parallel on real processes.
+func RanVirtuallyAlone(t *testing.T) bool {
+	t.Helper()
 	if linked != nil {
 		return false
 	}
 	if testing.Short() {
 		t.Skip("runs whole nodes, which takes long under the race detector")
 	}
-	if t.Parallel(); os.Getenv(realVariable) != "" {
+	if os.Getenv(realVariable) != "" {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), realPatience)
