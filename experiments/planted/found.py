@@ -3,7 +3,7 @@ from fault import Fault, Tests, sim
 
 
 def story(name: str) -> tuple[Tests]:
-    return (sim("TestSeedsThatOnceFailed/^found-" + name + "$"),)
+    return (sim("TestSeedsThatOnceFailed/^found-" + name + "(,_paired)?$"),)
 
 
 FAULTS = [
