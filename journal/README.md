@@ -282,6 +282,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Record | Subject |
 | --- | --- |
+| [last-timings](last-timings.md) | Every target beside its last measure; 1,000 nodes, small alliances, one node and Internet links against 0.5.0 and OpenSearch |
 | [holdout-after-upkeep](holdout-after-upkeep.md) | The rate of 1,000 nodes on `holdout` against 0.5.0, and the first trial after a start |
 | [where-the-time-goes](where-the-time-goes.md) | The load and the searches of 0.5.0, on four servers within one machine |
 | [trial-of-the-page-cache](trial-of-the-page-cache.md) | The cache against 0.5.0 in small cgroups: many processes, large writes, damage and a stalled disk |
