@@ -71,6 +71,7 @@ As [before](holdout-after-upkeep.md#method), with corpus seed 9271 and steps of 
 - **The ratio of 1.39 may flatter.** The cores waited for the host for 54 and 88 s in the turns of 0.5.0, and under 6 in the others. Both rates are below those of [the run that gave 1.19](writes-last.md#the-rate), and 0.5.0's by more.
 - **With `TIDEWATER_TUNING=off` no trial ran.** After each of its turns the new code was to stop, and start again untuned. That had not ended when the turn's ten minutes did, at least six minutes later, three times of three.
   We have no log of it. `cluster up --wait` gives up only once no node becomes ready, and untuned nodes share their launcher's session, so a starved launcher is our guess. 0.5.0 was not tried so.
+  At least one of those nodes outlived turn 2, so the new code may have had untuned nodes in turn 3.
 
 ## Small alliances, imports, and one node in memory
 
