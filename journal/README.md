@@ -242,6 +242,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [history-checker](history-checker.md) | Judging what clients saw |
 | [planted-faults](planted-faults.md) | Breaking the product to see that a test fails, and a second look at changed fault tests |
 | [checks](checks.md) | Checks side by side, and tests of whole nodes |
+| [deep-run](deep-run.md) | The first run of all the deep checks, and what it found |
 | [virtual-clock](virtual-clock.md) | End-to-end tests with the whole program linked in |
 
 | Record | Subject |

@@ -72,6 +72,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | After a reset, a node with a mirror takes no writes for 40 s if too few former witnesses answer | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
 | A refused write can stop a clone | [refused-write-stops-a-clone](refused-write-stops-a-clone.md) |
 | A paired node can wait for `vouch`, or for one witness | [paired-seeds](paired-seeds.md) |
+| `vouch` does not always release a paired node, and other rare waits | [seeds-of-the-deep-run](seeds-of-the-deep-run.md) |
 | A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
 | A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
@@ -299,6 +300,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A mirror that is cut from its node alone serves nothing of its archive](no-relay-within-a-pair.md)
 - [A paired node whose only witness was removed needed nobody's word](only-witness-removed.md)
 - [Rare seeds in which a paired archive fails](paired-seeds.md)
+- [New seeds that failed in the first deep run](seeds-of-the-deep-run.md)
 - [A failed write kept a sound mirror from answering](failed-write-silenced-the-mirror.md)
 - [A record that a full mirror could not store held up every delete](full-mirror-holds-deletes.md)
 - [A copy of a mirror was not fenced beside members of 1a33730](mirror-copy-among-old-members.md)
