@@ -97,7 +97,7 @@ The lead ran these at be52363d, beside the runs above.
 
 ## The long checks
 
-`.ci/deep/run` has still never run whole. Its parts ran one by one, and on earlier code.
+`.ci/deep/run` has still never run whole. Its parts ran one by one, and on earlier code. [It has since been tried](deep-run.md).
 
 | Part | Code | Result |
 | --- | --- | --- |

@@ -5,7 +5,7 @@
 **The problem.** `.ci/deep/run` had never run as one. Its parts had run one by one, on earlier code.
 
 **The result.** It ran once, at 2425b73c, on a virtual machine of 32 cores and 62 GiB. It had 30 of the cores, and other checks ran beside it for most of the time.
-**It did not pass, and it was not whole:** six steps of twelve passed, five failed, and the seeds were stopped early. We found no wrong answer and no loss in it.
+**It did not pass, and it was not whole:** six steps of twelve passed, five failed and one was killed. The seeds were stopped early, and two overloads have no verdict. We found no wrong answer and no loss in what we read.
 
 | Step | Verdict | By the clock, s | CPU, s | What it showed |
 | --- | --- | --: | --: | --- |
@@ -20,7 +20,7 @@
 | `planted` | **Failed** | 810 | 6,443 | 438 of 439 were caught. Mended |
 | `fuzz` | **Failed** | 795 | 5,855 | 79 of 80 targets passed. One failure, which we could not repeat |
 | `overload` | **No verdict** | 910 | 871 | Ended for want of memory, and [run again by hand](#the-overloads) |
-| `seeds` | **Failed, and cut short** | | | SEEDS_CELL |
+| `seeds` | **Failed, and cut short** | | | 2,316 of the 6,400 of each kind, in 73 minutes. [24 of those 41,688 runs failed](bugs/seeds-of-the-deep-run.md) |
 
 The step `fixed` was added later, and has not run as such. Its 598 seeds of each kind passed at the same commit.
 
@@ -49,7 +49,16 @@ That is our reading of the node's log. `prepareDiskFault` assumes that an old co
 
 ### The overloads
 
-OVERLOADS
+Another job took over 28 GB, and the first plant was killed to save the machine. The three were then started at once by hand, each with a target of 16 GiB for its memory, in place of 20.
+
+**`TestOverload/1000` passed,** in one run of 929 s. It [had failed](writes-last.md) before [the cap on precedence](busy-planners.md).
+
+| Load | Good a second, in the first 3 s | In the next 8 s | Late |
+| --- | --: | --: | --: |
+| Twice the passing rate | 6,387 | 7,071 | 0 |
+| Four times | 4,863, where 4,600 are needed | 7,135 | 0 |
+
+**`1000 storm` and `1000 few slow` still have no verdict.** Three did not fit, so one was killed. The other had printed nothing after 18 minutes, with its memory at the target.
 
 ## Making it fit
 
@@ -58,7 +67,7 @@ A seed of one kind takes 0.6 to 0.8 s of CPU, so 6,400 of 18 kinds take 70,000 s
 | Option | Outcome |
 | --- | --- |
 | Make the simulation cheaper | Not done. In a profile of 144 seeds, signing manifests by RSA took 23%, hashing 8% and verifying 6%, and the rest had no peak. Stand-ins for those would check less |
-| Seeds in the time that the other steps leave idle | Chosen. They played about 1,500 of each kind in the half hour that the others took |
+| Seeds in the time that the other steps leave idle | Chosen. They played about 1,500 of each kind in the half hour that the others took. For most of the time after that they had four cores, so a whole run has not been timed |
 | Batches of four seeds of all kinds, each in a process with one thread | Chosen. A run that is cut short has tried the kinds evenly. The processes took up to 750 MB, where one process for all kinds grew to 34 GB |
 | One overload of 1,000 at a time | Chosen for 64 GiB, since one took 19 GiB |
 | One failure hides no other | `promises` goes on to its next history, and a test that fails with no fault planted spoils only its own faults. `overload` still stops at a plant that is killed |

@@ -70,7 +70,7 @@ With the funds of the cheapest search for a write, goodput fell below the test's
 
 So it did in `TestOverload/1000`, with 4,362 good in the first 3 s at four times the rate, where about 4,660 are needed. So past its funds a write's chance now falls twice as steeply.
 In `crowd` that took the same figure from 1,220 to 1,338, and the goodput afterwards from 1,452 to 1,846. **All other figures on this page are from before that change.**
-**`TestOverload/1000` still fails** at a8554fee, with 4,419 good in those first 3 s, and 6,676 after them. None was late, and twice the rate passes. It is only in `.ci/deep/run`, and we did not find which commit it last passed at. `1000 storm` and `1000 few slow` were not run.
+**`TestOverload/1000` still fails** at a8554fee, with 4,419 good in those first 3 s, and 6,676 after them. None was late, and twice the rate passes. It is only in `.ci/deep/run`, and we did not find which commit it last passed at. `1000 storm` and `1000 few slow` were not run. It [has since passed](deep-run.md#the-overloads).
 
 Also before it, 24 nodes that got too many writes as well as searches had 42 to 46% good searches, where 0.5.0 had 91 to 94%, and acknowledged only 42 to 49% of the writes for 28 to 39%.
 `lastFunds` sets that trade. A better rule would protect only a node's usual rate of writes.

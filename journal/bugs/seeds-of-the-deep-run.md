@@ -1,6 +1,6 @@
 # New seeds that failed in the first deep run
 
-**Found by** [`.ci/deep/run`](../deep-run.md) at 2425b73c. **All are open:** the code was frozen before they were read.
+**Found by** [`.ci/deep/run`](../deep-run.md) at 2425b73c. **All are open:** the code was frozen before they were found.
 
 In none of those that were read did a client get a wrong answer, or lose a write. The product's faults are waits. Two failures that look worse are the model's.
 A seed is named here by its last four digits, after 179960308. Replay one at that commit with `go test ./internal/testing/sim/seeds -run 'TestHiding$' -v -seeds 1 -seed 1799603087233`.
@@ -25,6 +25,17 @@ In each the node names a command that would let it go on. We think that it is ri
 | `TestEvenings` 7641 | A node asks for `vouch` after three restarts between two resets of its witnesses |
 | `TestMixed` 6874 | Both disks of a pair go back, the mirror's to write 5 of 6, and the node asks for `accept-loss`. The model finds no client's write missing |
 | `TestRestarts` 6624 | A clone lacks entries that its original made, and so does its mirror. The model's operator waits for a refill that cannot come |
+
+## Not read
+
+These failed last. We have only their messages.
+
+| Seeds | Message |
+| --- | --- |
+| `TestUnpaired` 8120 | A node at write 4 and its mirror at write 8 hold different histories, and need their operator. **Read this one first** |
+| `TestMixed` 8105 and 8293 | A node reports a loss that the model does not know of, as in 6874 |
+| `TestPackets` 8072 | A new alliance is not ready after 15 s |
+| `TestAbsences` 7946 | A storm |
 
 ## Faults of the model
 
