@@ -17,7 +17,7 @@ Read [How it works](../docs/how-it-works.md) first. These entries give the reaso
 | What happens when a machine fails? | [witnessed-writes](witnessed-writes.md), [register](register.md) |
 | How do members talk over poor lines and through NAT? | [pacing](pacing.md), [relays](relays.md) |
 | What happens in an overload? | [swing](swing.md) |
-| How do we know that it is right, and how fast? | [simulation](simulation.md), [history-checker](history-checker.md), [check-of-the-last-fixes](check-of-the-last-fixes.md), [full-size](full-size.md) |
+| How do we know that it is right, and how fast? | [simulation](simulation.md), [history-checker](history-checker.md), [check-of-queues-and-absences](check-of-queues-and-absences.md), [full-size](full-size.md) |
 
 Each subject below lists the current design first. Where an entry holds only *in part*, its first lines say what replaced the rest.
 A *record* tells of runs or checks on the code of its time. A *superseded* design is kept for what it taught.
@@ -247,6 +247,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Record | Subject |
 | --- | --- |
+| [check-of-queues-and-absences](check-of-queues-and-absences.md) | The promises at 78ccede8, from 2 to 300 members, with queued writes, loss of power and the seams |
 | [check-of-the-last-fixes](check-of-the-last-fixes.md) | The promises at be52363d and 0a789970, from 2 to 300 members: cases and violations |
 | [last-check](last-check.md) | Every promise from 2 to 300 members, with orders, shared tiers and joining: cases and violations |
 | [check-of-one-register](check-of-one-register.md) | The one register, hidden records, hosted mirrors and changes, under load and faults |

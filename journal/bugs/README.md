@@ -92,6 +92,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | The way back to a backup can need a second `accept-loss` | [way-back-needs-a-second-accept-loss](way-back-needs-a-second-accept-loss.md) |
 | A second `accept-loss` splits the pair once the mirror is filled | [second-accept-loss-split-the-pair](second-accept-loss-split-the-pair.md) |
 | Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
+| A purge at a head that is cut off fails slowly, and points to its shelves | [purge-of-a-cut-off-head](purge-of-a-cut-off-head.md) |
 
 ## Matching and ranking
 
