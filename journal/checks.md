@@ -6,11 +6,24 @@
 
 The checks must now pass on 8 cores and 32 GiB in 90 minutes. Below 16 cores every step ran in turn, which we put at 75 minutes, and a busy host can add 60%. The aim was 45.
 
-**That aim is missed.** The steps after the stress take about 18,000 s of CPU, which is 38 minutes of 8 cores, and those before them 16 minutes. The sum of 54 is arithmetic.
-To reach 45, half of the fixed seeds would have to leave. They fit the limit, so nothing left: every seed, limit and workload is as it was.
+**That aim is missed.** One whole run, of 78ccede8 with a warm build cache, took 58.5 minutes, and passed 23 of 24 steps. We then put the timed steps in turn again, so with a cold cache we expect 68. That form has not run whole.
+
+- **`promises` failed on four cores:** one reply of 22,076 came 111 ms after its deadline, for a limit of 100. No core had stood still, and we take it for a wait for one, unproven. So the pairs of lanes below are gone, and no limit changed. Alone on 8 cores it then passed, in one run.
+- **400 of the 500 fixed seeds of each kind moved to `.ci/deep/run`.** We had reckoned 18,000 s of CPU after the stress, and with them it is about 25,000, which left too little slack. All 500 passed at 2425b73c, on a larger machine. Every seed that once failed stays.
+- **Each kind of seed has its own process.** One process for all reached 34 GB on 16 cores, and was killed. Its live heap grows with the worlds that it has played, and we did not find what holds them.
+- A lane now waits at most 5 minutes for a calm hypervisor.
+
+| Step of that run | s | CPU, s |
+| --- | --: | --: |
+| `test` | 555 | 3,370 |
+| `race` | 1,478 | 10,235 |
+| `simulation`, in spare time | 2,529 | 4,062 |
+| `thousand` | 495 | 551 |
+| `overload` | 615 | 1,196 |
+
 Only the stress checks less, since it runs for a fixed time: 1,500 s of CPU, against 2,200 on 32 cores. So `.ci/deep/run` has it too.
 
-| Step | In turn on 8 cores, s | As now, s | Its cores now | CPU, s |
+| Step | In turn on 8 cores, s | In two lanes, s | Its cores then | CPU, s |
 | --- | --- | --- | --- | --- |
 | `build` | 80 | 113, beside other work | 8 | 320 to 500 |
 | `take-over` | 153 | 147 | 8 | 257 |
@@ -26,11 +39,11 @@ Each column is one run.
 
 | Change | Gain | How it is known |
 | --- | --- | --- |
-| Six timed steps run two at a time. `take-over` takes the most CPU and allows no shed search, so it stays alone | 447 s | The shorter lane, above |
+| Taken back: six timed steps run two at a time. `take-over` takes the most CPU and allows no shed search, so it stays alone | 447 s | The shorter lane, above |
 | The seeds take only idle time, beside all steps after the stress | No core stands idle while a step waits, as those of real clients do for about eight minutes | Arithmetic |
 | The alliance of 1,000 is a step of its own, after `race` | Its 10 GB never meet the detector's 16, of which `simlink` has 9 | The detector's were sampled in one run |
 | `race` runs its dealt packages after the others | Half as many processes at once, so each is further from its timeout | Arithmetic |
-| A lane waits at most 8 minutes for a calm hypervisor, and counts only its own cores | Waiting until the 40th minute would leave too little time | Arithmetic |
+| A lane waits only some minutes for a calm hypervisor, and counts only its own cores | Waiting until the 40th minute would leave too little time | Arithmetic |
 
 **What went wrong.**
 

@@ -20,7 +20,7 @@
 | `planted` | **Failed** | 810 | 6,443 | 438 of 439 were caught. Mended |
 | `fuzz` | **Failed** | 795 | 5,855 | 79 of 80 targets passed. One failure, which we could not repeat |
 | `overload` | **No verdict** | 910 | 871 | Ended for want of memory, and [run again by hand](#the-overloads) |
-| `seeds` | **Failed, and cut short** | | | 2,316 of the 6,400 of each kind, in 73 minutes. [24 of those 41,688 runs failed](bugs/seeds-of-the-deep-run.md) |
+| `seeds` | **Failed, and cut short** | | | 3,036 of the 6,400 of each kind, in 79 minutes. [30 of those 54,648 runs failed](bugs/seeds-of-the-deep-run.md) |
 
 The step `fixed` was added later, and has not run as such. Its 598 seeds of each kind passed at the same commit.
 
@@ -58,7 +58,7 @@ Another job took over 28 GB, and the first plant was killed to save the machine.
 | Twice the passing rate | 6,387 | 7,071 | 0 |
 | Four times | 4,863, where 4,600 are needed | 7,135 | 0 |
 
-**`1000 storm` and `1000 few slow` still have no verdict.** Three did not fit, so one was killed. The other had printed nothing after 18 minutes, with its memory at the target.
+**`1000 storm` and `1000 few slow` still have no verdict.** Three did not fit, so one was killed. The other had printed its first overload after 24 minutes, with 82% good and none late, when the machine was given back.
 
 ## Making it fit
 

@@ -45,3 +45,7 @@ These failed last. We have only their messages.
   When a clone starts, `auditCurrent` adds its original's unacknowledged writes as the newest values. That put write 5 after its delete, and its confirmation then made it binding. This is by reading the replay and the judge; no change was tried.
 
 **Test.** Only the seeds. None has a story yet, and none is in `onceFailed`, which `.ci/run` requires to pass.
+
+## The last six, which were not read
+
+They failed in the run's last minutes. 8389: idle machines cause too many events. 8490: a storm of events. 8508: a node and its mirror need their operator, as in 8120. 8720: a node is not running at the end. 8732: a pair is not level. 8850: a node reports a loss that never happened.
