@@ -7,15 +7,16 @@ build_current() {
 	if [[ -v PREBUILT ]]; then ln "$PREBUILT"/{tidewater,tidebench} "$1"; else go build -o "$1/" ./cmd/tidewater ./cmd/tidebench; fi
 }
 
-# build_release PROGRAM builds the last release, 0.5.0, from which an alliance must upgrade one node at a time. It needs the history.
+# build_release PROGRAM builds $RELEASE, from which an alliance must upgrade one node at a time. It needs the history.
+: "${RELEASE:=03e6e0d2}" # 0.6.0
 build_release() {
 	local source
 	if [[ -v PREBUILT ]]; then
-		ln "$PREBUILT/release" "$1"
+		ln "$PREBUILT/$RELEASE" "$1"
 		return
 	fi
 	source=$(mktemp -d)
-	git archive 916b90f9 | tar -x -C "$source" && go build -C "$source" -o "$1" ./cmd/tidewater || return
+	git archive "$RELEASE" | tar -x -C "$source" && go build -C "$source" -o "$1" ./cmd/tidewater || return
 	rm -rf "$source"
 }
 
@@ -23,7 +24,7 @@ build_release() {
 prebuild() {
 	local build builds=()
 	mkdir "$1" && build_current "$1" || return # first, since the others share most of its libraries
-	build_release "$1/release" &
+	build_release "$1/$RELEASE" &
 	builds+=($!)
 	.ci/later/build "$1/later" &
 	builds+=($!)

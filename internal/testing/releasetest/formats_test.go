@@ -27,7 +27,7 @@ import (
 const releases = "../../../cmd/tidewater/testdata/releases"
 
 // crashedElsewhere lists those whose folders name the machine of their last processes. The others must start unaided.
-var crashedElsewhere = []string{"0.3.0-dev.2.zip", "0.3.0-dev.3.zip", "0.4.0.zip", "0.5.0.zip"}
+var crashedElsewhere = []string{"0.3.0-dev.2.zip", "0.3.0-dev.3.zip", "0.4.0.zip", "0.5.0.zip", "0.6.0.zip"}
 
 var newRelease = flag.String("release", "", "first add a cluster written by this checkout to "+releases+", under this version")
 
