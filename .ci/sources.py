@@ -149,6 +149,8 @@ def set_up_edits() -> None:
         CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '{WORK}', dbname 'postgres');
         CREATE USER MAPPING FOR postgres SERVER far;
         CREATE FOREIGN TABLE far_casts (id int, date date) SERVER far OPTIONS (table_name 'casts');
+        CREATE TABLE spare AS SELECT generate_series(101, 105) AS id, date '2020-01-01' AS date;
+        CREATE FOREIGN TABLE far_spare (id int, date date) SERVER far OPTIONS (table_name 'spare');
         CREATE TABLE samples AS TABLE zoned;
         CREATE TABLE results AS SELECT id, 'pending' AS result, changed FROM samples""")
     follow("joined", "SELECT id, date, title || ' ' || result AS title, GREATEST(s.changed, r.changed) AS changed FROM samples s JOIN results r USING (id)",
@@ -157,6 +159,7 @@ def set_up_edits() -> None:
     follow("nests", "SELECT * FROM nests", "changed_column = 'changed'\nid_prefix = 'nests'")
     follow("odd", "SELECT * FROM odd", "changed_column = 'changed'\nid_prefix = 'odd'")
     follow("whole", "SELECT * FROM odd", "id = 'id'\nid_prefix = 'whole'\nend = 'none'")
+    follow("spare", "SELECT * FROM early UNION ALL SELECT * FROM far_spare", "id_prefix = 'spare'")
     for name, query in RELOADS.items():
         follow(name, query, f"id_prefix = '{name}'")
 
@@ -299,6 +302,15 @@ def check_reloads() -> None:
         assert changes_logged(name) == 1, f"a reload of the same rows changed the records of {name}"
 
 
+def check_empty_foreign_table() -> None:
+    until("the spare rows load", lambda: len(records("spare")) == 95)
+    sql("DELETE FROM spare")
+    until("an empty foreign table is named", lambda: "far_spare is empty" in state("spare").get("problem", ""))
+    assert len(records("spare")) == 95
+    sql("INSERT INTO spare VALUES (101, '2020-01-01')")
+    until("one with a row confirms deletes", lambda: len(records("spare")) == 91)
+
+
 def check_at_random(seed: int = 1, steps: int = 40) -> None:
     """Changes a table while it is followed, with its sessions ended and the node killed. Only rows that it deletes may ever lack a record."""
     draw, kept = random.Random(seed), set(stored("odd"))
@@ -368,6 +380,7 @@ check_join()
 check_readings()
 check_guards()
 check_reloads()
+check_empty_foreign_table()
 check_failures()
 check_at_random()
 if ROWS:

@@ -71,7 +71,7 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has; for a table's last rows, add --whole")
 	f.BoolVar(&o.load.Append, "append", false, "the file is only a part of its source, such as one page or one day, and holds no edits of other parts")
 	cmd.MarkFlagsMutuallyExclusive("sync", "append")
-	f.BoolVar(&o.load.Whole, "whole", false, "tell --sync or --append that the program which wrote the file has finished, so it was not cut short")
+	f.BoolVar(&o.load.Whole, "whole", false, "say that the program which wrote the file has finished, so it was not cut short")
 	f.BoolVar(&o.load.DeleteMany, "delete-many", false, "let --sync delete a large share of the source's records")
 	f.BoolVar(&o.load.NewLayout, "new-layout", false, "the file is the source's table, though it has other columns")
 	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it replaces or deletes (default ~/.local/state/tidewater, for 30 days)")
@@ -178,6 +178,14 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	}
 	o.printUndo(out, r)
 	errs := []error{printRowNotes(out, r.Summary)}
+	if r.Unended {
+		fmt.Fprintln(out, "  The last row has no line break. If the file is a copy of a live log, that row may be half of one: --append leaves it out.")
+	}
+	if r.Outdated != nil && o.load.Sync {
+		errs = append(errs, fmt.Errorf("the archive has the rows as they were when this sync began, but %w", r.Outdated))
+	} else if r.Outdated != nil {
+		fmt.Fprintln(out, printable(fmt.Sprintf("  These are the rows as they were when this import began, but %v.", r.Outdated)))
+	}
 	if r.Conflicts > 0 {
 		errs = append(errs, fmt.Errorf("left out %s that would change %w or of none. To keep both, "+
 			"add --id-prefix; to let the file win, add --replace", counted(r.Conflicts, "row"), errOthersRecords))

@@ -89,7 +89,8 @@ func TestARowThatAKilledWriterHasCutReplacesNoRecord(t *testing.T) {
 	o.feed("s", whole[:4096], false, exitFailure, "cut short", 1)
 	o.feed("s", whole[:100], true, exitFailure, "cut short", 1)
 	o.feed("s", strings.TrimSpace(whole), true, 0, "1 unchanged", 1)
-	o.feed("s", whole[:100], false, 0, "1 replaced", 1)
+	o.feed("s", whole[:100], false, exitFailure, "cut short", 1)
+	o.feed("s", whole[:100], false, 0, "1 replaced", 1, "--whole")
 }
 
 func TestSyncWithNoEarlierOrder(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Cost.** Such a delete takes up to three more reads, each after a pause of 1 s.
 
-**What remains.** Each of the reads could meet a reload of its own. `dblink` locks no foreign table.
+**What remained** is in [a later entry](one-read-passed-for-a-snapshot.md).
 
 **Test.** `check_reloads` in `.ci/sources.py`.

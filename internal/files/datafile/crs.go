@@ -90,7 +90,7 @@ func (im *File) checkOuterCRS(head string) error {
 	if err := checkCRS(crsOf(head)); err != nil {
 		return err
 	}
-	tail, err := io.ReadAll(io.NewSectionReader(im.file, max(0, im.size-headSize), headSize))
+	tail, err := io.ReadAll(io.NewSectionReader(im.text, max(0, im.text.size-headSize), headSize))
 	if err != nil {
 		return err
 	}

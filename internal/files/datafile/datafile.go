@@ -6,11 +6,11 @@
 package datafile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -34,18 +34,21 @@ type File struct {
 	Choices []Choice
 	// Fetched is set by whoever has had the file from a web server.
 	Fetched remote.Fetched
+	// Links are those in a folder behind which there may be photographs that were not read.
+	Links []string
 	// Owners has, for a saved copy, by id, the sources of those of its records that the sync took from another, or from none.
 	Owners map[string]Owner
 
 	options  Options
-	file     *os.File
-	size     int64
+	text     *content
 	encoding encoding.Encoding
 	format   format
 	layout   layout
-	// original is the file at the path, and opened its state at first. The field file is another if it was unpacked. Both are nil for a pipe.
+	// original is the file at the path, or nil. The text is in another if it was unpacked.
 	original *os.File
-	opened   fs.FileInfo
+	// look tells the present state of the file or folder at the path, and opened is its first. It is nil for a copy of anything else.
+	look   func() (state, error)
+	opened state
 	// namesColumns is set if any flag does.
 	namesColumns bool
 	// worksheet is set if the text is a sheet of a workbook.
@@ -67,11 +70,12 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = im.openSeekable(path); err != nil {
+	file, err := im.openSeekable(path)
+	if err != nil {
 		return nil, err
 	}
-	if err := im.prepare(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), im.Close())
+	if err := im.take(ctx, file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return im, nil
 }
@@ -82,14 +86,24 @@ func OpenCopy(ctx context.Context, file *os.File, o Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	im.file = file
-	if im.size, err = file.Seek(0, io.SeekEnd); err == nil {
-		err = im.prepare(ctx)
-	}
-	if err != nil {
-		return nil, errors.Join(err, im.Close())
+	if err := im.take(ctx, file); err != nil {
+		return nil, err
 	}
 	return im, nil
+}
+
+// take fixes the bytes of the import, and decides how they are read. It closes the file if that fails.
+func (im *File) take(ctx context.Context, file *os.File) (err error) {
+	if im.text, err = contentOf(ctx, file); err == nil && im.original != nil && im.Changed() != nil { // the sums may be of two versions
+		_, err = io.Copy(io.Discard, im.text.reader())
+	}
+	if err == nil {
+		err = im.prepare(ctx)
+	}
+	if err = cmp.Or(im.text.err(), err); err != nil {
+		return errors.Join(err, im.Close())
+	}
+	return nil
 }
 
 func newImport(o Options) (*File, error) {
@@ -112,40 +126,41 @@ func newImport(o Options) (*File, error) {
 }
 
 // Size is that of the file once unpacked, in bytes.
-func (im *File) Size() int64 { return im.size }
+func (im *File) Size() int64 { return im.text.size }
 
 // Scanning returns what to tell of the bytes read so far, in one pass that only looks through the file.
 func (im *File) Scanning() func(bytes int64) {
 	if im.options.Scanning == nil {
 		return func(int64) {}
 	}
-	return im.options.Scanning(im.size)
+	return im.options.Scanning(im.text.size)
 }
 
 // Close releases the file.
 func (im *File) Close() error {
-	if im.original != nil && im.original != im.file {
+	if im.original != nil && im.original != im.text.file {
 		im.original.Close()
 	}
-	return im.file.Close()
+	return im.text.file.Close()
 }
 
 // openSeekable copies a pipe to disk, since the file is read more than once.
-func (im *File) openSeekable(path string) error {
+func (im *File) openSeekable(path string) (*os.File, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-		im.file, im.size, im.original, im.opened = f, info.Size(), f, info
-		return nil
+		im.original, im.opened, im.look = f, stateOf(info), im.lookAtFile
+		return f, nil
 	}
 	defer f.Close()
-	if im.file, err = vfs.ScratchFile(); err != nil {
-		return err
+	scratch, err := vfs.ScratchFile()
+	if err != nil {
+		return nil, err
 	}
-	if im.size, err = io.Copy(im.file, struct{ io.Reader }{f}); err != nil { // the struct makes a failure to read name the file
-		return errors.Join(err, im.Close())
+	if _, err = io.Copy(scratch, struct{ io.Reader }{f}); err != nil { // the struct makes a failure to read name the file
+		return nil, errors.Join(err, scratch.Close())
 	}
-	return nil
+	return scratch, nil
 }

@@ -1,29 +1,52 @@
 package datafile
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"time"
 
 	"tidewater/internal/base/clock"
 )
 
-// A sync deletes only once its file has been unchanged for restClosed, or for restOpen while a program has it open for writing.
+// A sync deletes only once its file or folder has been unchanged for restClosed, or for restOpen while a program has it open for writing.
 const (
 	restClosed, restOpen = time.Second, 10 * time.Second
 	restPoll             = 50 * time.Millisecond
 )
 
 // ErrReplaced says that the path no longer names the file that was opened.
-var ErrReplaced = errors.New("the file was replaced or removed after it was opened; sync it again")
+var ErrReplaced = errors.New("the file was replaced or removed after it was opened; import it again")
 
-// IsPipe holds for a copy of something that cannot be read twice.
-func (im *File) IsPipe() bool { return im.original == nil }
+var errWritten = errors.New("it is still being written; import it again when it is whole")
 
-// IsBeingWritten holds while a program is known to have the file open for writing.
-func (im *File) IsBeingWritten() bool { return im.original != nil && openForWriting(im.original) }
+// state is what a look at a file or a folder shows.
+type state struct {
+	// version differs once it has other rows, and written is when anything was last written to it.
+	version string
+	written time.Time
+}
+
+func stateOf(file fs.FileInfo) state {
+	return state{fmt.Sprint(file.Size(), file.ModTime().UnixNano()), file.ModTime()}
+}
+
+func (im *File) lookAtFile() (state, error) {
+	info, err := im.original.Stat()
+	if err != nil || !IsAt(im.original, im.original.Name()) {
+		return state{}, cmp.Or(err, ErrReplaced)
+	}
+	return stateOf(info), nil
+}
+
+// IsBeingWritten holds for a file that has grown, or that a program is known to have open for writing.
+func (im *File) IsBeingWritten() bool {
+	return im.original != nil && (openForWriting(im.original) || errors.Is(im.Changed(), errWritten))
+}
 
 // IsUncutSheet holds for a sheet that does not end where spreadsheets cut a longer table.
 func (im *File) IsUncutSheet() bool { return im.worksheet != nil && !im.worksheet.Full() }
@@ -32,38 +55,39 @@ func (im *File) IsUncutSheet() bool { return im.worksheet != nil && !im.workshee
 func (im *File) IsFolder() bool { return im.faults != nil }
 
 // Content returns the file's bytes, once unpacked.
-func (im *File) Content() io.Reader { return io.NewSectionReader(im.file, 0, im.size) }
+func (im *File) Content() io.Reader { return im.text.reader() }
 
-// Changed returns an error if the file at the path is no longer what was opened. A pipe cannot change.
+// Changed returns an error if the file or folder at the path is no longer what was opened.
 func (im *File) Changed() error {
-	if im.original == nil {
-		return nil
-	}
-	switch info, err := im.original.Stat(); {
-	case err != nil:
-		return err
-	case !IsAt(im.original, im.original.Name()):
-		return ErrReplaced
-	case info.Size() != im.opened.Size() || !info.ModTime().Equal(im.opened.ModTime()):
-		return errors.New("the file is still being written; sync it again when it is whole")
-	}
-	return nil
+	_, err := im.lookAgain()
+	return err
 }
 
-// AwaitRest returns once the file's writer seems to have finished, or an error if the file has changed.
+func (im *File) lookAgain() (now state, err error) {
+	if im.look == nil {
+		return now, nil
+	}
+	if now, err = im.look(); err == nil && now.version != im.opened.version {
+		err = errWritten
+	}
+	return now, err
+}
+
+// AwaitRest returns once the writer of a file or folder seems to have finished, or an error if that has changed.
 func (im *File) AwaitRest(ctx context.Context) error {
-	if im.original == nil {
-		return nil
+	seen, first := im.opened, im.opened.written
+	if now := time.Now(); first.After(now) { // by the clock of a file server
+		first = now
 	}
-	written := im.opened.ModTime()
-	if now := time.Now(); written.After(now) { // by the clock of a file server
-		written = now
-	}
-	for {
-		rested := time.Since(written)
-		done := rested >= restOpen || rested >= restClosed && !openForWriting(im.original)
-		if err := im.Changed(); err != nil || done {
+	for last := first; ; {
+		done := time.Since(first) >= restOpen || time.Since(last) >= restClosed && !im.IsBeingWritten()
+		now, err := im.lookAgain()
+		if err != nil {
 			return err
+		} else if !now.written.Equal(seen.written) && time.Since(first) < restOpen { // as by a copy that has yet to get its name
+			seen, last = now, time.Now()
+		} else if done {
+			return nil
 		}
 		if !clock.Sleep(ctx, restPoll) {
 			return ctx.Err()
@@ -74,7 +98,7 @@ func (im *File) AwaitRest(ctx context.Context) error {
 // EndsInLineBreak holds unless the last line may be cut.
 func (im *File) EndsInLineBreak() bool {
 	var tail [2]byte // a line break of UTF-16LE ends in a zero
-	_, err := im.file.ReadAt(tail[:], im.size-int64(len(tail)))
+	_, err := im.text.ReadAt(tail[:], im.text.size-int64(len(tail)))
 	if tail[1] == 0 {
 		tail[1] = tail[0]
 	}

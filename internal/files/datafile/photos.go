@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/files/photo"
@@ -20,26 +19,29 @@ func OpenPhotos(ctx context.Context, folder *photo.Folder, o Options, progress f
 	if im.namesColumns || o.Sheet != "" || o.Encoding != "" {
 		return nil, errors.New("photographs have no columns, sheets or encoding for a flag to name")
 	}
-	if im.file, err = vfs.ScratchFile(); err != nil {
+	file, err := vfs.ScratchFile()
+	if err != nil {
 		return nil, err
 	}
-	lines := bufio.NewWriter(im.file)
+	im.Links, im.opened = folder.Links, state{folder.Version, folder.Written}
+	im.look = func() (state, error) {
+		now, err := photo.List(folder.Path)
+		return state{now.Version, now.Written}, err
+	}
+	lines := bufio.NewWriter(file)
 	im.faults, err = folder.Write(ctx, lines, photo.Options{Zoned: o.Zone != "", Undated: o.Undated != "", Progress: progress})
-	if err = errors.Join(err, lines.Flush()); err == nil {
-		im.size, err = im.file.Seek(0, io.SeekEnd)
+	if err = errors.Join(err, lines.Flush()); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	if err == nil {
-		err = im.prepare(ctx)
-	}
-	if err != nil {
-		return nil, errors.Join(err, im.Close())
+	if err := im.take(ctx, file); err != nil {
+		return nil, err
 	}
 	zone := "UTC (--timezone names another zone)"
 	if o.Zone != "" {
 		zone = o.Zone
 	}
 	im.Choices = []Choice{
-		{"format", fmt.Sprintf("photographs: %d; other files, which are left out: %d", len(folder.Names), folder.Others)},
+		{"format", fmt.Sprintf("photographs: %d; other files, which are left out: %d", len(folder.Names)-len(folder.Links), folder.Others)},
 		{"id", "each one's path in the folder"},
 		{"time", "when each was taken; where it shows no zone, in " + zone},
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"os"
 	"slices"
 )
@@ -29,11 +28,10 @@ func (im *File) Reading(ctx context.Context) (*Reading, error) {
 // Open is OpenCopy for some rows of the same table, in the same format. The caller closes the file.
 func (r *Reading) Open(ctx context.Context, file *os.File) (_ *File, err error) {
 	part := *r.whole
-	part.file = file
-	if part.size, err = file.Seek(0, io.SeekEnd); err != nil {
+	if part.text, err = contentOf(ctx, file); err != nil {
 		return nil, err
 	}
-	if part.size == 0 {
+	if part.Size() == 0 {
 		return nil, ErrEmpty
 	}
 	filled, err := part.filledColumns(ctx)

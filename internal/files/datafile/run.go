@@ -106,14 +106,16 @@ func (im *File) Collect(ctx context.Context, c *Collector, write func(context.Co
 		group.Go(func() (err error) {
 			defer bug.Contain(&err)
 			for batch := range batches {
-				if err := write(ctx, batch); err != nil {
+				if err := im.text.err(); err != nil { // a pass that was cut short may have settled how its rows were read
+					return err
+				} else if err := write(ctx, batch); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	err := group.Wait()
+	err := cmp.Or(group.Wait(), im.text.err())
 	c.Summary.Part = cmp.Or(c.Summary.Part, im.partByHeaders(c.Summary.Records+c.Summary.Bad))
 	return err
 }

@@ -37,8 +37,8 @@ type Owner struct {
 
 // readOwners returns those that a backup names, by id.
 func (im *File) readOwners() (map[string]Owner, error) {
-	owners, lines := map[string]Owner{}, bufio.NewScanner(io.NewSectionReader(im.file, 0, im.size))
-	for lines.Buffer(nil, int(im.size)+1); lines.Scan(); {
+	owners, lines := map[string]Owner{}, bufio.NewScanner(im.text.reader())
+	for lines.Buffer(nil, int(im.text.size)+1); lines.Scan(); {
 		if name := gjson.GetBytes(lines.Bytes(), savedMember+".owner"); name.Exists() {
 			owners[gjson.GetBytes(lines.Bytes(), "id").String()] = Owner{name.Str, sources.SettingOf(lines.Bytes())}
 		}

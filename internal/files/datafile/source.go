@@ -62,9 +62,9 @@ type pass struct {
 }
 
 func (im *File) newPass() *pass {
-	p := &pass{file: bufio.NewReaderSize(io.NewSectionReader(im.file, 0, im.size), int(min(chunkBytes, im.size))), worksheet: im.worksheet, scanning: im.Scanning()}
+	p := &pass{file: bufio.NewReaderSize(im.text.reader(), int(min(chunkBytes, im.text.size))), worksheet: im.worksheet, scanning: im.Scanning()}
 	text := transform.NewReader(p, unicode.BOMOverride(im.encoding.NewDecoder()))
-	p.text = bufio.NewReaderSize(text, int(min(headSize, utf8.UTFMax*im.size)))
+	p.text = bufio.NewReaderSize(text, int(min(headSize, utf8.UTFMax*im.text.size)))
 	return p
 }
 

@@ -2,6 +2,7 @@ package datafile
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +73,7 @@ func (im *File) describeSheet() []Choice {
 
 func (im *File) startsWith(magic string) bool {
 	var head strings.Builder
-	_, _ = io.Copy(&head, io.NewSectionReader(im.file, 0, int64(len(magic)))) // the first pass reports a failure to read
+	_, _ = io.Copy(&head, io.NewSectionReader(im.text, 0, int64(len(magic)))) // the first pass reports a failure to read
 	return head.String() == magic
 }
 
@@ -82,22 +83,19 @@ func (im *File) replace(ctx context.Context, convert func(io.Writer, *io.Section
 	if err != nil {
 		return err
 	}
-	packed := im.file
-	if im.file = scratch; packed != im.original { // a sync watches that one
-		defer packed.Close()
+	packed := im.text
+	if im.text = (&content{file: scratch}); packed.file != im.original { // a sync watches that one
+		defer packed.file.Close()
 	}
 	// Closing the file ends a conversion that was interrupted.
-	defer context.AfterFunc(ctx, func() { _ = packed.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = packed.file.Close() })()
 	out := bufio.NewWriterSize(scratch, 1<<18)
-	if err = convert(out, io.NewSectionReader(packed, 0, im.size)); ctx.Err() != nil {
+	if err = convert(out, packed.reader()); ctx.Err() != nil {
 		return ctx.Err()
-	} else if err != nil {
+	} else if err = cmp.Or(packed.err(), err, out.Flush()); err != nil {
 		return err
 	}
-	if err := out.Flush(); err != nil {
-		return err
-	}
-	im.size, err = scratch.Seek(0, io.SeekCurrent)
+	im.text, err = contentOf(ctx, scratch)
 	return err
 }
 

@@ -16,14 +16,14 @@ const mostRereads, rereadAfter = 3, time.Second
 
 var (
 	errUnsteady = errors.New("a second read has rows that the first lacked, so the source changed while it was read; sync it again")
-	errCached   = errors.New("a cache answered it with older pages, which may not fit together. Use the server's own address, or add --whole if they are all of one version")
+	errCached   = errors.New("a cache answered it with an older copy, which would only repeat a fault of the first. Use the server's own address, or add --whole if that copy is whole")
 )
 
-// confirm leaves in p.lacking only what later reads lack too, unless the first was one snapshot with a marked end.
+// confirm leaves in p.lacking only what later reads lack too. A file or folder need only stay as it is for a while.
 // It stops once two reads have the same ids. An error is a reason to delete nothing. A refused sync only lists its deletes.
 func (p *plan) confirm(ctx context.Context, refused bool) error {
-	if p.load.Again == nil || p.Fetched.Pages == 1 && (p.load.Whole || p.showsItsEnd()) {
-		return nil
+	if p.load.Again == nil {
+		return p.AwaitRest(ctx)
 	}
 	for n, before := 0, p.idSum; n < mostRereads && len(p.lacking) > 0; n++ {
 		if !clock.Sleep(ctx, rereadAfter) {
@@ -67,7 +67,7 @@ func (p *plan) reread(ctx context.Context, refused bool) (uint64, error) {
 
 // mayRepeatAGap says why a later read may lack rows that its source has, or returns nil.
 func (p *plan) mayRepeatAGap(ctx context.Context) error {
-	if p.Fetched.Cached && p.Fetched.Pages > 1 && !p.load.Whole {
+	if p.Fetched.Cached && !p.load.Whole {
 		return errCached
 	} else if p.isTakenAsUncut() {
 		return nil

@@ -101,6 +101,10 @@ type Report struct {
 	// why the file may have rows that were not seen.
 	Spared int
 	Doubt  error
+	// Outdated says how the file or folder has changed since it was opened. Its rows are loaded as they were then.
+	Outdated error
+	// Unended says that the last row of a table was loaded though it has no line break, and so may be half of one.
+	Unended bool
 	// Refusal says why the load changed nothing, or in a dry run why it would not.
 	Refusal error
 	// Backup is the path of the file that holds the replaced and deleted records, if there is one.
@@ -274,6 +278,9 @@ func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report 
 			late, err = p.countLatecomers(ctx)
 			report.Changed += late
 		}
+	}
+	if report.Unended = im.IsTable && !l.Whole && report.Added > 0 && p.cut == nil && !im.EndsInLineBreak(); err == nil && report.Spared == 0 {
+		report.Outdated = im.Changed()
 	}
 	if p.replaced.path() != "" {
 		p.replaced.dropOlder(vfs.OS(l.BackupDir).Room())

@@ -79,7 +79,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 			report.Doubt = p.mayBeCut()
 		}
 		if report.Doubt == nil {
-			report.Doubt = cmp.Or(p.AwaitRest(ctx), p.confirm(ctx, report.Refusal != nil))
+			report.Doubt = p.confirm(ctx, report.Refusal != nil)
 		}
 		if report.Doubt == nil {
 			if leaving, err = p.prepareDelete(ctx); err != nil {
@@ -106,9 +106,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 		report.Deleted = len(leaving)
 		return nil
 	}
-	if report.Deletion, err = p.to.Delete(ctx, leaving); err == nil && len(leaving) > 0 && p.Changed() != nil {
-		return errors.New("the file changed while records were being deleted, and may have their rows again")
-	}
+	report.Deletion, err = p.to.Delete(ctx, leaving)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -27,8 +28,7 @@ type lastRow struct {
 	feature datafile.Feature
 }
 
-// checkLastRows sets cut if a table or one of its pages ends without a line break, in a row that may be the start of a longer one. An import
-// that is no sync suspects only a pipe, which a lost connection cuts anywhere, and a file of whole disk blocks, which a writer that was killed leaves.
+// checkLastRows sets cut if a table or one of its pages ends without a line break, in a row that may be the start of a longer one.
 func (p *plan) checkLastRows(ctx context.Context) error {
 	unfinished := p.mayBeUnfinished()
 	if p.rows == nil || p.held == 0 && !unfinished {
@@ -40,7 +40,7 @@ func (p *plan) checkLastRows(ctx context.Context) error {
 			return err
 		}
 	}
-	if p.EndsInLineBreak() || !p.load.Sync && !p.IsPipe() && p.Size()%blockSize != 0 && !unfinished {
+	if p.EndsInLineBreak() || p.load.Whole && !p.load.Sync {
 		return nil
 	}
 	return p.suspect(ctx, &p.last, errCutRow, unfinished)
@@ -76,6 +76,8 @@ func (p *plan) doubt() error {
 		return errors.New("it is a saved copy, which has only what one sync replaced or deleted; an undo needs no --sync")
 	case p.cut != nil:
 		return p.cut
+	case slices.ContainsFunc(p.lacking, p.isBehindLink):
+		return errors.New("their photographs may be behind a link")
 	case c.Roll.Doubt != nil:
 		return c.Roll.Doubt
 	case p.unmatched > 0 && slices.ContainsFunc(p.lacking, p.mayBeDerived):
@@ -98,6 +100,10 @@ func (p *plan) doubt() error {
 	return nil
 }
 
+func (p *plan) isBehindLink(id string) bool {
+	return slices.ContainsFunc(p.Links, func(link string) bool { return strings.HasPrefix(id, p.IDPrefix+link+"/") })
+}
+
 // showsItsEnd holds for a folder, for a sheet that is not full, and for JSON whose records are all in one list, or in one for each page that was
 // fetched. Neither is valid once it is cut. It also holds for as many rows as their server has said that it has.
 func (p *plan) showsItsEnd() bool {
@@ -114,6 +120,8 @@ func (p *plan) mayBeCut() error {
 	switch {
 	case p.isTakenAsUncut():
 		return nil
+	case p.Size()%blockSize == 0: // the rows that are lost may have moved to the end
+		return errors.New("it may have been cut short, since it ends at a whole number of disk blocks. If the program that wrote it has finished without an error, add --whole")
 	case p.rows.Summary.Strange != "":
 		if err := p.order.doubt(p.lacking); err != nil {
 			return fmt.Errorf("its member %.60q may lead to another page, so %w", p.rows.Summary.Strange, err)

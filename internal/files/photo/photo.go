@@ -12,9 +12,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -28,12 +31,19 @@ const (
 	maxDecoded = 384 << 20
 )
 
+var errLink = errors.New("it is a link to a folder, or to nothing, and is not followed; import that folder by its own path, and begin the link's name with a dot or remove it")
+
 // Folder is the photographs in a folder and those below it, or a single one.
 type Folder struct {
 	// Names are their paths within it, with forward slashes, in order.
 	Names []string
 	// Others counts the files that are not named as JPEGs.
 	Others int
+	// Links are those of the Names that lead to a folder or to nothing, as to a disk that is not mounted.
+	Links []string
+	// Path is what was listed. Version differs once a photograph has come, gone or changed, and Written is the latest time of any entry.
+	Path, Version string
+	Written       time.Time
 
 	dir string
 }
@@ -52,24 +62,39 @@ func IsJPEG(name string) bool {
 
 // List passes over names that begin with a dot. It fails if any part cannot be listed, since a sync would delete its records.
 func List(path string) (*Folder, error) {
-	if info, err := os.Stat(path); err == nil && !info.IsDir() {
-		return &Folder{dir: filepath.Dir(path), Names: []string{filepath.Base(path)}}, nil
-	}
-	f := &Folder{dir: path}
+	f, version := &Folder{Path: path, dir: path}, xxh3.New()
 	root := path + string(filepath.Separator) // which follows a link
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		f.dir, root = filepath.Dir(path), path
+	}
 	err := filepath.WalkDir(root, func(at string, entry fs.DirEntry, err error) error {
-		switch hidden := at != root && strings.HasPrefix(filepath.Base(at), "."); {
-		case hidden && entry.IsDir():
+		hidden := at != root && strings.HasPrefix(filepath.Base(at), ".")
+		if hidden && entry.IsDir() {
 			return fs.SkipDir
-		case err != nil, hidden, entry.IsDir():
-		case IsJPEG(at):
-			at, err = filepath.Rel(root, at)
-			f.Names = append(f.Names, filepath.ToSlash(at))
+		} else if err != nil {
+			return err
+		}
+		info, errStat := os.Stat(at)
+		if errStat == nil && info.ModTime().After(f.Written) {
+			f.Written = info.ModTime()
+		}
+		isLink := entry.Type()&fs.ModeSymlink != 0 && (errStat != nil || info.IsDir())
+		switch {
+		case hidden, entry.IsDir():
+		case IsJPEG(at), isLink:
+			at, err = filepath.Rel(f.dir, at)
+			if f.Names = append(f.Names, filepath.ToSlash(at)); isLink {
+				f.Links = append(f.Links, filepath.ToSlash(at))
+			} else if errStat == nil { // otherwise it is a bad row
+				fmt.Fprintln(version, info.Size(), info.ModTime().UnixNano())
+			}
+			fmt.Fprintln(version, at)
 		default:
 			f.Others++
 		}
 		return err
 	})
+	f.Version = fmt.Sprint(version.Sum128())
 	if err == nil && len(f.Names) == 0 {
 		err = fmt.Errorf("%s has no file named .jpg or .jpeg; to import a table in it, name that file", path)
 	}
@@ -103,7 +128,10 @@ func (f *Folder) Write(ctx context.Context, w io.Writer, o Options) (faults map[
 				return ctx.Err()
 			}
 			group.Go(func() error {
-				feature, fault := r.read(ctx, f.dir, name)
+				feature, fault := feature{}, errLink
+				if !slices.Contains(f.Links, name) {
+					feature, fault = r.read(ctx, f.dir, name)
+				}
 				done <- result{feature, fault}
 				return nil
 			})

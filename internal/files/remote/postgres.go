@@ -37,8 +37,9 @@ const rewritten = `
 UNION ALL SELECT NULL, NULL, NULL, NULL FROM pg_catalog.pg_locks l LEFT JOIN pg_catalog.pg_class c ON c.oid = l.relation
 WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND (c.oid IS NULL OR c.relfilenode <> 0 AND c.relfilenode <> pg_relation_filenode(c.oid))`
 
-// readForeign asks whether the transaction has read a foreign table.
-const readForeign = `SELECT EXISTS (SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid = l.relation WHERE l.pid = pg_backend_pid() AND c.relkind = 'f')`
+// readForeign lists the foreign tables that the transaction has read, and may read by name.
+const readForeign = `SELECT DISTINCT c.oid::regclass::text FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid = l.relation
+WHERE l.pid = pg_backend_pid() AND c.relkind = 'f' AND has_any_column_privilege(c.oid, 'SELECT')`
 
 // Read writes each row as a line of JSON, all from one snapshot. It changes nothing in the database.
 //
@@ -102,9 +103,13 @@ func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 	if _, err = rows.Close(); err != nil {
 		return nil, err
 	}
-	foreign, err := oneRow(ctx, conn, readForeign)
-	sums.Foreign = err == nil && string(foreign[0]) == "t"
-	return sums, cmp.Or(err, out.Flush())
+	foreign := conn.ExecParams(ctx, readForeign, nil, nil, nil, nil).Read()
+	for _, table := range foreign.Rows { // in the far server's same snapshot. Some wrappers refuse a query with no condition.
+		if has, err := oneRow(ctx, conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s)", table[0])); err == nil && string(has[0]) == "f" {
+			sums.Empty = string(table[0])
+		}
+	}
+	return sums, cmp.Or(foreign.Err, out.Flush())
 }
 
 // oneLine is for the white space that json values keep, also within arrays and row types. No string of JSON has a line break.

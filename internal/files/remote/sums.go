@@ -23,8 +23,8 @@ var ErrMuchChanged = errors.New("the query has other columns, or many other rows
 // The greatest value of a changed column could not serve so. A transaction may commit a lesser value at any later
 // time, a clock may go back, and a row may leave or join the query with no new value.
 type Sums struct {
-	// Foreign is set if the rows came through a foreign table. They are then no snapshot: a table that is reloaded behind it may show as empty.
-	Foreign bool
+	// Empty names a foreign table that the query has read, and that showed no rows. So does one that is reloaded while the read waits for it.
+	Empty string
 
 	columns []column
 	groups  [groups]sum

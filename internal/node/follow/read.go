@@ -90,11 +90,12 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 	}
 	defer im.Close()
 	r.bad = badRows{known: map[uint64]bool{}, labels: map[uint64]bool{}}
-	if r.Postgres == "" || sums.Foreign { // only a database's own tables give a snapshot
-		l.Again = func(ctx context.Context) (*datafile.File, error) {
-			again, _, err := r.open(ctx)
-			return again, err
+	l.Again = func(ctx context.Context) (*datafile.File, error) {
+		again, sums, err := r.open(ctx)
+		if err == nil && sums != nil && sums.Empty != "" && !r.Whole {
+			return nil, errors.Join(fmt.Errorf("the foreign table %s is empty, as one seems while it is reloaded. If it is meant to be, add --whole", sums.Empty), again.Close())
 		}
+		return again, err
 	}
 	if err := r.load(ctx, im, to, l, done); err != nil {
 		return err

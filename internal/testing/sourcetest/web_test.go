@@ -195,14 +195,25 @@ func TestPagesFromACacheConfirmNoDelete(t *testing.T) {
 	a.load(0, "1 deleted", "--sync", s.url)
 }
 
-// If this deletes nothing, the known bug is fixed: make it an ordinary test.
-func TestKnownCachedFileThatConfirmsItsOwnGap(t *testing.T) {
+func TestAFileFromACacheConfirmsNoDelete(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
 	}
 	a, s := start(t), newSite(t, table(0, 50))
 	a.load(0, "50 added", "--sync", s.url)
 	s.serve(table(0, 15)+numbered("r#,2024-03-01", 16, 50), "Age", "50")
+	a.load(1, "a cache answered", "--sync", s.url)
+	a.holds("", 50)
+}
+
+// The cache gives no sign of itself. If this deletes nothing, the known bug is fixed: make it an ordinary test.
+func TestKnownCachedFileThatConfirmsItsOwnGap(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	a, s := start(t), newSite(t, table(0, 50))
+	a.load(0, "50 added", "--sync", s.url)
+	s.serve(table(0, 15) + numbered("r#,2024-03-01", 16, 50))
 	a.load(0, "1 deleted", "--sync", s.url)
 }
 
