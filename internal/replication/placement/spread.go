@@ -162,6 +162,18 @@ func (pl *Placer) Candidates(now clock.Instant, v *view.State, r *roster.Roster,
 	})
 }
 
+// Fill adds other voters to some witnesses until there are so many, or none is left. It takes silent ones too, and last those out of reach.
+func (pl *Placer) Fill(r *roster.Roster, salt uint64, ids []wire.NodeID, size int) []wire.NodeID {
+	for _, down := range []bool{false, true} {
+		if len(ids) < size {
+			ids = append(ids, ranked(r, pl.Self, salt, size-len(ids), func(id wire.NodeID) bool {
+				return !slices.Contains(ids, id) && (down || pl.Net.Path(id.FirstMachine()).State != wire.Down)
+			})...)
+		}
+	}
+	return ids
+}
+
 // Among returns the best witnesses among some members, and the earlier of equal ones.
 func (pl *Placer) Among(now clock.Instant, v *view.State, r *roster.Roster, ids []wire.NodeID) []wire.NodeID {
 	best, _ := spread(pl.placesOf(now, v, r, ids))

@@ -34,13 +34,16 @@ func LeastHolders(witnesses int) int { return leastHolders[witnesses] }
 // than LeastHolders, to make up for the first machine's folder.
 func SecondQuorum(witnesses int) int { return LeastHolders(witnesses) + 1 }
 
+// LeastWitnesses is the size below which no set shrinks, unless the roster has fewer other voters. A start needs both of two.
+const LeastWitnesses = 3
+
 // ShrunkSize returns how many witnesses a node keeps of so many, if it can name only so many that run. Silent ones make up the
 // number. A smaller set bears fewer liars and old folders, so it keeps them all while its writes could outlast one more loss.
 func ShrunkSize(witnesses, running int) int {
 	if running > WriteQuorum(witnesses) {
 		return max(witnesses, running)
 	}
-	return max(running, pledge.MinWitnesses)
+	return max(running, LeastWitnesses)
 }
 
 // A member's jury is so many of the other voters. One that would have fewer than LeastJurors has none, since it could not be

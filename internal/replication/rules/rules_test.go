@@ -45,8 +45,13 @@ func TestAClosingBearsTwoFaultyWitnessesAndTwoFaultyJurors(t *testing.T) {
 }
 
 func TestAShrunkSetBearsOneMoreLoss(t *testing.T) {
-	for n := pledge.MinWitnesses; n <= pledge.MaxWitnesses; n++ {
-		for running := pledge.MinWitnesses; running <= n; running++ {
+	for n := LeastWitnesses; n <= pledge.MaxWitnesses; n++ {
+		for running := range LeastWitnesses {
+			if size := ShrunkSize(n, running); size != LeastWitnesses {
+				t.Errorf("%d witnesses of which %d run become %d", n, running, size)
+			}
+		}
+		for running := LeastWitnesses; running <= n; running++ {
 			size := ShrunkSize(n, running)
 			if size < running || size > n || running-1 < max(WriteQuorum(size), LeaseQuorum(size)) {
 				t.Errorf("%d witnesses of which %d run become %d", n, running, size)

@@ -58,11 +58,28 @@ func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok b
 		return nil, asOf, false
 	}
 	p = m.Standing.Own
-	asOf, ok = ps.vouched(member, p.Witnesses, rules.ReadQuorum(len(p.Witnesses)), func(_ *pledge.Standing, h pledge.Held) bool { return bearsOut(h, m) })
+	asOf, ok = ps.vouched(member, p.Witnesses, ps.readQuorum(m), func(_ *pledge.Standing, h pledge.Held) bool { return bearsOut(h, m) })
 	if !ok {
 		asOf, ok = ps.carried(m)
 	}
 	return p, asOf, ok
+}
+
+// readQuorum returns how many of its witnesses must bear a manifest out. A set that has shrunk to three needs them all, so that
+// it bears a liar as the four did that the roster allows.
+func (ps Pledges) readQuorum(m *manifest.Manifest) int {
+	r, witnesses := ps.view.Roster, len(m.Standing.Own.Witnesses)
+	if witnesses == rules.LeastWitnesses {
+		voters, known := 0, roster.NumberOf(m.RanWith())
+		for i := range r.Members {
+			if r.Members[i].Admitted <= known && !r.Excused(r.Members[i].ID) {
+				if voters++; voters > witnesses+1 {
+					return witnesses
+				}
+			}
+		}
+	}
+	return rules.ReadQuorum(witnesses)
 }
 
 // pledged returns a member and its manifest, or no manifest if that has no pledge by which it could be judged.

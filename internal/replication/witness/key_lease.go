@@ -58,9 +58,8 @@ func (le *lessee) begin(vouched bool) { le.leaseWaived = vouched }
 
 // renew publishes the latest lease, and reports whether a renewal is overdue. Vouched says that the operator has just waived it.
 func (le *lessee) renew(now clock.Instant, vouched bool) (overdue bool) {
-	witnessed := len(le.pledges.witnessing()) > 0
 	from, needed := le.leaseBegan(now)
-	if !witnessed || needed == 0 {
+	if needed == 0 && !le.panel.forsaken() {
 		le.leasedFrom.Store(nil)
 		return false
 	}

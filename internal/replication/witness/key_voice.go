@@ -40,7 +40,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		w.wards.hearDropped(&in.message)
 		w.wards.hearExtent(in.from, &in.message)
 		w.wards.hearUnaware(now, in.from, &in.message)
-		w.chooser.mover.hearEcho(in.from, &in.message)
+		w.chooser.hearEcho(in.from, &in.message)
 		w.poller.hearRollCall(now, in.from, &in.message)
 		w.hearEcho(now, in.from, &in.message)
 	case in.kind == testimony:

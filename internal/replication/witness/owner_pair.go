@@ -66,7 +66,7 @@ func (w *Witness) stepPairedPledge(now clock.Instant, stored func(*contact) bool
 		strangers := slices.DeleteFunc(slices.Clone(*w.chooser.successors), func(id wire.NodeID) bool { return slices.Contains(own.Witnesses, id) || !w.keepsNoRegisters(id) })
 		if len(strangers) > 0 {
 			w.poller.questionAll(now, strangers)
-		} else if w.reachable(now) {
+		} else if moves := w.chooser.answered(); w.reachable(now) && moves {
 			w.setPending(now, pairedPledge(own.Number+1, *w.chooser.successors, w.cfg.Mirror))
 		}
 	}

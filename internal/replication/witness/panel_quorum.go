@@ -31,6 +31,12 @@ func (pn *panel) remaining(witnesses []wire.NodeID) int {
 	return members
 }
 
+// forsaken reports whether all of the node's witnesses were removed, though it is not alone. It then has no lease, and acknowledges
+// nothing, until it has proposed others.
+func (pn *panel) forsaken() bool {
+	return len(pn.contacts) == 0 && len(pn.pledges.witnessing()) > 0 && len(pn.member.roster.Members) > 1
+}
+
 // quorum reports whether size(len(witnesses)) of the witnesses agree. If so many were removed from the roster that this
 // is impossible, all that remain are enough; released and canvassing add the conditions that make this safe.
 func (pn *panel) quorum(size func(int) int, witnesses []wire.NodeID, agrees func(*contact) bool) bool {

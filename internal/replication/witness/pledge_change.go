@@ -101,18 +101,19 @@ func (w *Witness) commit(now clock.Instant) {
 
 func (w *Witness) propose(now clock.Instant) {
 	own := w.pledges.own()
-	witnesses := own.Witnesses
-	if w.chooser.successors != nil {
+	witnesses, moves := own.Witnesses, w.chooser.answered()
+	if moves {
 		witnesses = *w.chooser.successors
 	}
 	kind, mirror := w.pledges.wantedKind(len(witnesses)), w.wantedMirror(now)
 	pairs := mirror != 0 && w.mayPair()
+	same := kind == own.Kind && mirror == own.Mirror && !pairs && !w.outdating.outdatesMirror() // but for its witnesses
 	switch {
 	case !w.pledges.trusted() || own.Paired || kind == pledge.Manifest && own.Kind != kind || w.mirrorLeases.wantsPledge(own):
-	case kind == own.Kind && mirror == own.Mirror && w.chooser.successors == nil && !pairs && !w.outdating.outdatesMirror():
+	case same && w.chooser.successors == nil:
 		w.wishedAt = 0
 		return
-	case !w.reachable(now):
+	case !w.reachable(now), same && !moves:
 		return
 	}
 	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror, Paired: pairs}

@@ -27,6 +27,10 @@ type chooser struct {
 	successors  *[]wire.NodeID // the witnesses to name next, if they are to change
 	shrinksFrom time.Duration  // until when the set of witnesses keeps its size
 	mover       mover
+
+	// asked is the choice whose members were last asked for an echo, and echoed has those that have given one since.
+	asked  *[]wire.NodeID
+	echoed []wire.NodeID
 }
 
 func (ch *chooser) open(now clock.Instant) {
@@ -36,6 +40,28 @@ func (ch *chooser) open(now clock.Instant) {
 
 // forget drops a choice that a commit has used, or that was made under another roster.
 func (ch *chooser) forget() { ch.successors = nil }
+
+// answered reports whether there are successors, and a write quorum of them have echoed since the first call for that choice,
+// which asks them. A pending pledge cannot be withdrawn, and a member that seems fresh may be dead, or only its mirror may run.
+func (ch *chooser) answered() bool {
+	if ch.successors == nil {
+		return false
+	}
+	if ch.asked != ch.successors {
+		ch.asked, ch.echoed = ch.successors, nil
+		for _, id := range *ch.asked {
+			ch.question(id)
+		}
+	}
+	return len(ch.echoed) >= min(rules.WriteQuorum(len(*ch.asked)), len(*ch.asked))
+}
+
+func (ch *chooser) hearEcho(from wire.NodeID, m *message) {
+	ch.mover.hearEcho(from, m)
+	if ch.asked != nil && slices.Contains(*ch.asked, from) && !slices.Contains(ch.echoed, from) {
+		ch.echoed = append(ch.echoed, from)
+	}
+}
 
 func (ch *chooser) findSite() {
 	ch.cfg.View.Read(func(v *view.State) { ch.placer.FindSite(v, ch.member.roster, ch.question) })
@@ -71,7 +97,9 @@ func dwindling(now clock.Instant, v *view.State, net wire.Net, witnesses []wire.
 }
 
 // chooseSuccessors sets the successors if the witnesses should change. Where no other member can take a silent one's place, the set
-// shrinks, so that the node can bear the loss of one more. It grows again as members return. It reports what review does.
+// shrinks, so that the node can bear the loss of one more. It grows again as members return. No witness is given up for a set below the
+// least size, which silent voters make up: with none, the node could write where nobody would notice its disk going back.
+// It reports what review does.
 func (ch *chooser) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) bool {
 	own := ch.pledges.own()
 	next, due := ch.placer.Choose(now, v, ch.member.roster, ch.member.origin(), slices.DeleteFunc(slices.Clone(kept), ch.member.roster.Excused))
@@ -81,19 +109,22 @@ func (ch *chooser) chooseSuccessors(now clock.Instant, v *view.State, kept []wir
 	if len(kept) < rules.WriteQuorum(len(own.Witnesses)) {
 		ch.shrinksFrom = now.Mono + replaceAfter // it may be this node that is cut off, and the others are not all heard again at once
 	}
-	size, least := len(own.Witnesses), len(own.Witnesses)
-	if now.Mono >= ch.shrinksFrom {
-		size, least = rules.ShrunkSize(size, len(next)), pledge.MinWitnesses
-	}
-	fill := func(size int, excused bool) {
+	keep := func(size int, excused bool) {
 		for _, c := range ch.panel.contacts {
 			if len(next) < size && ch.member.roster.Excused(c.id) == excused && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
 				next = append(next, c.id)
 			}
 		}
 	}
-	fill(size, false)
-	fill(least, true) // a witness that has become part-time stays only where the node cannot do without
+	if size := len(own.Witnesses); now.Mono >= ch.shrinksFrom {
+		keep(rules.ShrunkSize(size, len(next)), false)
+	} else {
+		keep(size, false)
+		keep(size, true)
+	}
+	if slices.ContainsFunc(own.Witnesses, func(id wire.NodeID) bool { return !slices.Contains(next, id) }) {
+		next = ch.placer.Fill(ch.member.roster, ch.member.origin(), next, rules.LeastWitnesses)
+	}
 	if slices.Sort(next); !slices.Equal(next, own.Witnesses) {
 		ch.successors = &next
 	}

@@ -8,13 +8,13 @@ import (
 // shrinksWithin is how long after a witness's last beat its ward has done without it.
 const shrinksWithin = 80 * time.Second
 
-// goOffInTurn switches members off one by one, and leaves at least two. After each, all that run must still answer and write.
+// goOffInTurn switches members off one by one, and leaves at least three. After each, all that run must still answer and write.
 // The others come back among the faults that follow.
 func (f *faults) goOffInTurn() {
 	on := slices.Clone(f.Nodes)
 	f.rng.Shuffle(len(on), func(i, j int) { on[i], on[j] = on[j], on[i] })
 	var off []*Node
-	for left := 1 + f.rng.IntN(len(on)-2); left > 0 && f.violation == nil; left-- {
+	for left := 1 + f.rng.IntN(len(on)-leastWitnesses); left > 0 && f.violation == nil; left-- {
 		n := on[0]
 		on, off = on[1:], append(off, n)
 		pick(f.World, []func(){n.Stop, n.Kill, n.Crash})()

@@ -84,15 +84,16 @@ type process struct {
 	calls        []*shelfCall     // at a shelf, those that it has yet to answer
 	sockets      *simlink.Sockets // nil unless the world has an internet
 	workload
-	lag     ratelimit.Mean // of messages
-	node    *Node
-	chain   *roster.Chain
-	started time.Duration
-	dead    bool
-	paused  bool
-	leaving bool // see Leave
-	muted   bool // all of its gossip is lost
-	unheard bool // all that it sends of its writes to its witnesses is lost
+	pledging pledging
+	lag      ratelimit.Mean // of messages
+	node     *Node
+	chain    *roster.Chain
+	started  time.Duration
+	dead     bool
+	paused   bool
+	leaving  bool // see Leave
+	muted    bool // all of its gossip is lost
+	unheard  bool // all that it sends of its writes to its witnesses is lost
 	// resumedAt is when its last pause ended, and backlog what waits for the current one to.
 	resumedAt time.Duration
 	backlog   []func()
@@ -296,6 +297,9 @@ func (p *process) schedule(task core.Task, d time.Duration) {
 			p.due[task] = 0
 			if next := p.runTask(task); next < core.Idle {
 				p.schedule(task, next)
+			}
+			if task == core.Witnessing && !p.dead && p.Member != nil {
+				p.auditWitnesses()
 			}
 		})
 	})
