@@ -90,7 +90,7 @@ func (m *Member) standing() mirror.Standing {
 	status := m.Witness.Status()
 	checked := status.Answers && (!status.Paired || m.Register.Status().State.Leads())
 	return mirror.Standing{
-		Checked: checked, Paired: status.Paired, Second: status.Second, Named: status.MirrorNamed, ShowsAlone: status.ShowsAlone,
+		Checked: checked, Unleased: !m.Witness.IsCurrent(m.cfg.Clock()), Paired: status.Paired, Second: status.Second, Named: status.MirrorNamed, ShowsAlone: status.ShowsAlone,
 		WentBack: status.WentBack, Outrun: status.Outrun, Saves: m.Witness.Stats().Saves,
 	}
 }

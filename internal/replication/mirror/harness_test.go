@@ -151,6 +151,7 @@ type config struct {
 	acknowledged uint64
 	witnessed    bool
 	named        bool // searches may ask the mirror
+	unleased     bool // at first
 	// early does not wait for the mirror to be level.
 	early bool
 }
@@ -169,12 +170,14 @@ func (p *pair) config(data vfs.FS) config {
 
 // node is a store and a state file.
 type node struct {
-	data    vfs.FS
-	store   *store.Store
-	leader  *Leader // nil without a mirror
-	saves   atomic.Uint64
-	stopped atomic.Pointer[error]
-	stop    func()
+	data     vfs.FS
+	store    *store.Store
+	leader   *Leader // nil without a mirror
+	saves    atomic.Uint64
+	stopped  atomic.Pointer[error]
+	unleased atomic.Bool
+	wake     func()
+	stop     func()
 }
 
 // await returns nil as soon as problem does, or after a minute what it says.
@@ -203,11 +206,16 @@ func (p *pair) tryNode(cfg config) (*node, error) {
 		return nil, err
 	}
 	ticks := newWaker()
+	n.wake = ticks.wake
+	n.unleased.Store(cfg.unleased)
 	n.leader, err = NewLeader(LeaderConfig{
 		Met:  func(uint64) {},
 		Data: cfg.data, Store: n.store, Mirror: cfg.keys.Other, Entropy: rand.Reader, Acknowledged: cfg.acknowledged, Log: noLog,
-		Standing: func() Standing { return Standing{Checked: true, Named: cfg.named, Saves: n.saves.Load()} }, Roster: func() *roster.Roster { return alliance },
-		Wake: ticks.wake, Changed: func() {}, Stop: func(cause error) { n.stopped.Store(&cause) },
+		Standing: func() Standing {
+			return Standing{Checked: true, Unleased: n.unleased.Load(), Named: cfg.named, Saves: n.saves.Load()}
+		},
+		Roster: func() *roster.Roster { return alliance },
+		Wake:   ticks.wake, Changed: func() {}, Stop: func(cause error) { n.stopped.Store(&cause) },
 	})
 	if err != nil {
 		return nil, err

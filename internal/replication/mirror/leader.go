@@ -23,6 +23,8 @@ import (
 type Standing struct {
 	// Checked says that the disk is known to hold every acknowledged write.
 	Checked bool
+	// Unleased says that the node has yet to pass its check, or has no lease, so a copy of it may have taken over.
+	Unleased bool
 	// Second says that another process of the node may be running. This one then leaves the mirror to that.
 	Second bool
 	// Named says that the pledge names the mirror, or is about to.
@@ -81,7 +83,9 @@ type Status struct {
 }
 
 // Connecting reports whether the first session has yet to show whether the mirror can take writes.
-func (s Status) Connecting() bool { return errors.Is(s.Problem, errConnecting) }
+func (s Status) Connecting() bool {
+	return errors.Is(s.Problem, errConnecting) || errors.Is(s.Problem, errUnleased)
+}
 
 // Leader is the running node's side of the pair. It is safe for concurrent use, but only one Tick may run at a time.
 type Leader struct {
@@ -178,6 +182,11 @@ func (l *Leader) Tick(now clock.Instant) time.Duration {
 		s.greeted = true
 		send(s.conn, message{Hello: &hello{Run: l.history.last().ID}})
 	}
+	if s := l.session; s != nil && s.welcome != nil && !l.awaitsLease() {
+		if err := l.compare(s.welcome); err != nil {
+			l.end(err)
+		}
+	}
 	if l.session != nil && l.session.shipping {
 		if err := l.ship(now); err != nil {
 			l.end(err)
@@ -227,9 +236,17 @@ var ErrGoingBack = errors.New("the mirror is filled only once accept-loss has ta
 // ErrCopying is the Problem while the mirror copies the node's files.
 var ErrCopying = errors.New("copying to the mirror")
 
+// errUnleased is the Problem while a session waits for the node's lease.
+var errUnleased = errors.New("the mirror is brought level only once this node's witnesses have confirmed that no copy of it has taken over")
+
+// awaitsLease reports whether the node may have been superseded, and no register stands guard over the mirror. A mirror whose disk
+// is empty or old has forgotten that, and would take this node's history in place of its successor's.
+func (l *Leader) awaitsLease() bool { return !l.paired.Load() && l.cfg.Standing().Unleased }
+
 // compare has the mirror copy the node's files, unless the log will do.
 func (l *Leader) compare(w *welcome) error {
 	s := l.session
+	s.welcome = nil
 	s.source.close()
 	if w.Superseded {
 		return ErrSuperseded
@@ -263,6 +280,11 @@ func (l *Leader) compare(w *welcome) error {
 	}
 	if copies && ours.Log.Open && !l.cfg.Standing().Checked && l.cfg.GoingBack != nil && l.cfg.GoingBack() {
 		return ErrGoingBack
+	}
+	if l.awaitsLease() {
+		s.welcome = w
+		l.update(func(s *Status) { s.Problem = away(errUnleased) })
+		return nil
 	}
 	if copies {
 		l.cfg.Log.Info("copying files to the mirror", "write", ours.Seq, "mirror_write", theirs.Seq, "damage", theirs.Damage)

@@ -20,9 +20,10 @@ type session struct {
 	source   source
 	greeted  bool
 	shipping bool
-	paired   bool   // no more commits are shipped
-	begun    bool   // a round has been sent
-	process  uint64 // the mirror's
+	paired   bool     // no more commits are shipped
+	begun    bool     // a round has been sent
+	process  uint64   // the mirror's
+	welcome  *welcome // one that waits for the node's lease, or nil
 
 	// What the mirror has been sent.
 	sent             uint64

@@ -91,7 +91,7 @@ func (m *message) corrects(other *message) bool {
 
 // echoes returns what the node's echoes now say of itself to each ward.
 func (w *Witness) echoes(now clock.Instant) func(owner wire.NodeID) message {
-	current := w.Status().Answers && w.lessee.hasLease(now) && w.member.roster == w.cfg.Chain.Current()
+	current := w.IsCurrent(now) && w.member.roster == w.cfg.Chain.Current()
 	return func(owner wire.NodeID) message {
 		m := message{roster: w.member.roster.Version(), current: current, beside: w.succession.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.evidence.rechartered()}
 		m.leaving = w.wards.notice.given()

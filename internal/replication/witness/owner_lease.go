@@ -28,6 +28,11 @@ func (w *Witness) mirrorCanLead() bool {
 	return register.SecondCanLead(len(own.Witnesses))
 }
 
+// IsCurrent reports whether the node has passed its check and has its lease. Unlike Leased, it asks for no Tick.
+func (w *Witness) IsCurrent(now clock.Instant) bool {
+	return w.Status().Answers && w.lessee.hasLease(now)
+}
+
 // Leased reports whether the node has its lease, or needs none.
 func (w *Witness) Leased(now clock.Instant) bool {
 	if w.lessee.hasLease(now) {

@@ -332,7 +332,7 @@ func (w *Witness) Finish(now clock.Instant) (judged, needed bool) {
 	defer w.cfg.Wake()
 	defer w.mu.Unlock()
 	w.nextWatch = now.Mono
-	serves := w.Status().Answers && w.lessee.hasLease(now)
+	serves := w.IsCurrent(now)
 	return serves && w.pledges.own().Kind.KeepsToManifest(), serves && (w.wards.giveNotice(now) || w.chooser.mover.moving(now))
 }
 
