@@ -59,5 +59,8 @@ const ClosingQuorum = 5
 // AssentQuorum returns how many of so many jurors must assent before a witness lifts its closing.
 func AssentQuorum(jurors int) int { return jurors / 2 }
 
+// MostStrays is how many members can be left on earlier rosters without carrying a closing there, even beside two that lie.
+func MostStrays() int { return CarryingQuorum(LeastJurors) - 3 }
+
 // CarryingQuorum returns how many must carry a closing for a planner to go by it. They share three with an AssentQuorum, so two may lie.
 func CarryingQuorum(jurors int) int { return jurors - AssentQuorum(jurors) + 3 }

@@ -41,6 +41,9 @@ func TestAClosingBearsTwoFaultyWitnessesAndTwoFaultyJurors(t *testing.T) {
 		if CarryingQuorum(n)+AssentQuorum(n)-n < 3 || CarryingQuorum(n) > n-3 {
 			t.Errorf("of %d jurors, %d carry and %d assent", n, CarryingQuorum(n), AssentQuorum(n))
 		}
+		if MostStrays()+2 >= CarryingQuorum(n) {
+			t.Errorf("of %d jurors, %d strays and two liars carry a closing", n, MostStrays())
+		}
 	}
 }
 

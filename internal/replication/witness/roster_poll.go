@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -159,6 +160,28 @@ func (po *poller) stored(now clock.Instant, n uint64) (stored bool) {
 		po.poll(now, po.attested, po.member.roster.Number, pollDials, pollDials)
 	}
 	return stored
+}
+
+// outgrewJuries reports whether no planner can go by the jury of an earlier roster. None can once no such roster passes for current, which
+// after a fork takes every member. Nor can any once too few keys are left on those rosters to carry a closing, whatever their juries are.
+func (po *poller) outgrewJuries(now clock.Instant) bool {
+	r := po.member.roster
+	if po.stored(now, r.Number) {
+		return true
+	}
+	strays := po.member.removedMembers() + len(po.cfg.Chain.DroppedKeys())
+	po.cfg.View.Read(func(v *view.State) {
+		for i := range r.Members {
+			m := &r.Members[i]
+			if m.Namesake { // a merge has left another out
+				strays++
+			}
+			if m.ID != po.cfg.Self && max(r.Shared(v.Entry(m.ID).Stored), po.attested(m.ID)) < r.Number {
+				strays++
+			}
+		}
+	})
+	return strays <= rules.MostStrays()
 }
 
 // stores returns the highest roster that a member is known to store.

@@ -133,8 +133,8 @@ type wardsNode struct {
 	sawAllOf               func(*roster.Member) bool
 	knowsAllAdmissions     func() bool
 	// These two are the only calls that change anything there.
-	heardTell func(from wire.NodeID, process uint64)
-	stored    func(now clock.Instant, roster uint64) bool
+	heardTell     func(from wire.NodeID, process uint64)
+	outgrewJuries func(now clock.Instant) bool
 }
 
 // reply is a testimony, a plea or an assent that is due.

@@ -111,7 +111,7 @@ func (w *Wards) stepLifts(now clock.Instant) time.Duration {
 			l.unaware = v.Keepers.Unaware
 		})
 		// Planners with an earlier roster go by another jury.
-		if l.roster != r || !w.askJury(now, d.Owner, l) || d.closedIn != r.Version() && !w.node.stored(now, r.Number) {
+		if l.roster != r || !w.askJury(now, d.Owner, l) || d.closedIn != r.Version() && !w.node.outgrewJuries(now) {
 			due = min(due, now.Mono+retryFirst)
 			continue
 		}

@@ -200,7 +200,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 func (w *Witness) openWards(now clock.Instant) error {
 	node := wardsNode{
 		members: w.member.members, voice: w.voice, originalVotedUntil: w.succession.originalVotedUntil, outrunsOriginalsWrites: w.succession.outrunsOriginalsWrites,
-		sawAllOf: w.sawAllOf, knowsAllAdmissions: w.knowsAllAdmissions, heardTell: w.panel.heardTell, stored: w.poller.stored,
+		sawAllOf: w.sawAllOf, knowsAllAdmissions: w.knowsAllAdmissions, heardTell: w.panel.heardTell, outgrewJuries: w.poller.outgrewJuries,
 	}
 	w.wards = Wards{cfg: &w.cfg, node: node, signer: w.signer, counts: &w.counts, state: &w.state.state, mark: w.mark, notes: &w.notes}
 	whole, err := w.wards.open(now)

@@ -59,8 +59,8 @@ func TestKnownOutages(t *testing.T) {
 			"found size=4; copy n0; write n0 id=a text=erosion; rollback n0; accept-loss n0; start n0; ready n0; advance by=60s; search n1 text=survey of=a0000 after",
 			"n0 recovering",
 		},
-		"a return after a fork, while another member is still off": {
-			"found size=16; advance by=30s; crash n2 n15; advance by=80s; fork n0 / n1; advance by=30s; start n2; advance by=60s; write n2 id=a text=erosion",
+		"a return after a fork, while seven other members are still off": {
+			"found size=30; advance by=30s; leave n2; advance by=80s; leave n2.x2 n2.x3 n2.x4 n2.x5 n2.x6 n2.x7 n2.x8; advance by=80s; fork n0 / n1; advance by=30s; start n2; advance by=60s; write n2 id=a text=erosion",
 			"too few of this node's witnesses",
 		},
 		"members that were removed while they were cut off": {
