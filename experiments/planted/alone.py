@@ -15,7 +15,7 @@ FAULTS = [
     Fault("The claim does not carry the debt", HOME, "homeTerms{h.length, h.carried, h.hardware}", "homeTerms{h.length, 0, h.hardware}"),
     Fault("A claim is not signed again when the debt grows", STEPS, "h.left(now) > h.carried", "false"),
     Fault("A debt that is paid comes back from the last claim", HOME, "{n.Last.Nonce: n.Last.Owed}", "{}"),
-    Fault("Vouch waits for no witness", HOME, "h.unheard, h.among = max(h.unheard, feared), among", "_ = among"),
+    Fault("Vouch waits for no witness", HOME, "h.unheard, h.among = h.feared(), among", "_ = among"),
     Fault("The start after a vouch passes over earlier claims", HOME, "h.settled, h.crashed = n.Settled, n.Crashed", ""),
     Fault("Vouch after a reset owes nothing", STEPS, 'w.evidence.doubts(false) == "" && ', ""),
     Fault("A new key owes nothing", STEPS, " && !w.inherited()", ""),
@@ -25,5 +25,5 @@ FAULTS = [
     Fault("An unconfirmed answer is complete", "search/planner/coverage.go", "c.RosterInDoubt = true // it", "// it"),
     Fault("A queued write gets a 200", "node/api/queue.go", "status = http.StatusAccepted", ""),
     Fault("A listing needs no lease", "node/api/list.go", "len(l.entries) > 0 &&", "false &&"),
-    Fault("A write that is lost is confirmed", "node/api/queue.go", "case !stays:", "case false:"),
+    Fault("A write that is lost is confirmed", "node/api/queue.go", "return s.giveUp(w, r, token)", "return sendJSON(w, http.StatusOK, schema.Fate{Acknowledged: true})"),
 ]

@@ -84,6 +84,12 @@ func IsLost(err error) bool {
 	return ok && refusal.Status == http.StatusGone
 }
 
+// IsUntold reports whether an error of Confirm says that the archive will never know whether it has the write.
+func IsUntold(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.Status == http.StatusConflict
+}
+
 // IsWithheld reports whether a node has refused to list records that it has.
 func IsWithheld(err error) bool {
 	refusal, ok := errors.AsType[*Error](err)

@@ -74,7 +74,7 @@ func printLocal(out io.Writer, network schema.Network) {
 		fmt.Fprintf(out, "UNCONFIRMED: %s has been cut off from its witnesses since %s. It queues writes, and answers its own clients until %s.\n",
 			archive, moment(l.UnconfirmedSince), moment(l.HomeLeaseEnds))
 	}
-	if until := "until more witnesses are back"; l.OwesDeletes {
+	if until := "until the witnesses that it had at its vouch or accept-loss are back"; l.OwesDeletes {
 		if l.OwedSeconds > 0 {
 			until = fmt.Sprintf("for another %v of running", time.Duration(l.OwedSeconds)*time.Second)
 		}

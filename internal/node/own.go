@@ -58,20 +58,21 @@ func (n *host) awaitShownUpTo(ctx context.Context, seq uint64) (*store.Store, er
 	return records, err
 }
 
-// Keeps and Local are as for a core.Archive.
-func (n *host) Keeps(name, seq uint64) bool { return n.archive.Keeps(name, seq) }
-func (n *host) Local() schema.Local         { return n.archive.Local() }
+// Keeps, GiveUp and Local are as for a core.Archive.
+func (n *host) GiveUp(name, seq uint64) bool { return n.archive.GiveUp(name, seq) }
+func (n *host) Keeps(name, seq uint64) bool  { return n.archive.Keeps(name, seq) }
+func (n *host) Local() schema.Local          { return n.archive.Local() }
 
 // Permits returns those of the replies that carry records straight from the archive's store.
 func (n *host) Permits() *permit.Registry { return &n.permits }
 
 // watchDeletes is their Watch. A store that has been refilled has shown none of the deletes that it missed.
 func (n *host) watchDeletes() (check func() error) {
-	_, isNode := n.archive.(*core.Member)
+	member, isNode := n.archive.(*core.Member)
 	first, _, _ := n.archive.Readable()
 	return func() error {
 		if isNode && n.Pairing() == nil {
-			return nil
+			return member.Shows()
 		}
 		records, err := n.awaitShown()
 		if err == nil && records != first {

@@ -43,8 +43,9 @@ type Node interface {
 	Forwarder() *forward.Forwarder
 	Permits() *permit.Registry
 	Pairing() *register.Status
-	// Keeps and Local are as for a core.Archive.
+	// Keeps, GiveUp and Local are as for a core.Archive.
 	Keeps(name, seq uint64) bool
+	GiveUp(name, seq uint64) (lacks bool)
 	Local() schema.Local
 	Snapshot() (*store.Snapshot, error)
 	ChangedSince(_ *store.Snapshot, seq uint64, ids []string) (map[string]bool, error)

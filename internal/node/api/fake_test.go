@@ -286,11 +286,12 @@ func (n *fakeNode) Forwarder() *forward.Forwarder {
 	return cmp.Or(n.follows, forward.New(new(mirror.Errands), alwaysSilent))
 }
 
-func alwaysSilent() time.Duration           { return time.Hour }
-func (*fakeNode) Pairing() *register.Status { return nil }
-func (*fakeNode) Local() schema.Local       { return schema.Local{} }
-func (*fakeNode) Keeps(name, _ uint64) bool { return name == 1 }
-func (*fakeNode) Shelves() *schema.Shelves  { return nil }
+func alwaysSilent() time.Duration            { return time.Hour }
+func (*fakeNode) Pairing() *register.Status  { return nil }
+func (*fakeNode) Local() schema.Local        { return schema.Local{} }
+func (*fakeNode) Keeps(name, _ uint64) bool  { return name == 1 }
+func (*fakeNode) GiveUp(name, _ uint64) bool { return name != 1 }
+func (*fakeNode) Shelves() *schema.Shelves   { return nil }
 
 func (n *fakeNode) ChangedSince(snap *store.Snapshot, seq uint64, ids []string) (map[string]bool, error) {
 	return n.store.ChangedSince(snap, seq, ids)

@@ -87,8 +87,13 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 
 // send replies with those of the records that are not deleted. It calls encoded before the client sets the pace.
 func (l *listPage) send(w http.ResponseWriter, r *http.Request, out *permit.Local, encoded func()) error {
+	if len(l.entries) == 0 {
+		body, _ := l.encode()
+		send(w, http.StatusOK, jsonType, body)
+		return nil
+	}
 	if err := out.Check(); err != nil {
-		return problemf(http.StatusServiceUnavailable, "this machine cannot tell which records are deleted, so ask the archive's other one: %v", err)
+		return problemf(http.StatusServiceUnavailable, "this machine cannot tell which records are deleted; try again, or ask the archive's other one: %v", err)
 	}
 	if err := l.dropDeleted(out); err != nil {
 		return err

@@ -118,21 +118,38 @@ func (s *server) confirm(w http.ResponseWriter, r *http.Request) error {
 		return badRequest("that is the token of a write to %.80q", token.Archive)
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	kept := s.node.Keeps(token.Incarnation, token.Seq)
+	if !s.node.Keeps(token.Incarnation, token.Seq) {
+		return s.giveUp(w, r, token)
+	}
 	s.node.Permits().AwaitDeletes()
 	if err := s.commit(w, r, core.EarlierDeletes()); err != nil {
 		return err
 	}
-	w.Header().Del(writeHeader)
-	// That has covered only what was there before it, and only after it is a lack certain.
-	switch stays, queued := s.node.Keeps(token.Incarnation, token.Seq), queuedBy(r.Context()); {
-	case stays && queued != nil:
+	switch w.Header().Del(writeHeader); {
+	case !s.node.Keeps(token.Incarnation, token.Seq):
+		return errUndecided
+	case queuedBy(r.Context()) != nil:
 		return sendWritten(w, r, http.StatusAccepted, 0)
-	case stays != kept, queued != nil:
-		return notAcknowledged(errors.New("this machine cannot tell yet whether the archive has that write"))
-	case !stays:
-		return problemf(http.StatusGone, "this archive does not have that write, so send it again. Its disk has gone back, or a copy of the node has taken over")
 	}
 	w.Header().Set(writeHeader, token.String())
 	return sendJSON(w, http.StatusOK, schema.Fate{Acknowledged: true})
+}
+
+var errUndecided = notAcknowledged(errors.New("this machine cannot tell yet whether the archive has that write"))
+
+// giveUp tells the fate of a write that the store does not keep. Only a round shows that the store is current. No delete is
+// acknowledged by it, so it waits for no reader and no debt.
+func (s *server) giveUp(w http.ResponseWriter, r *http.Request, token planner.Token) error {
+	lacks := s.node.GiveUp(token.Incarnation, token.Seq)
+	if err := s.awaitSafe(w, r); err != nil {
+		return err
+	}
+	switch w.Header().Del(writeHeader); {
+	case queuedBy(r.Context()) != nil, s.node.Keeps(token.Incarnation, token.Seq), lacks != s.node.GiveUp(token.Incarnation, token.Seq):
+		return errUndecided
+	case !lacks:
+		return problemf(http.StatusConflict, "this archive cannot tell whether it has that write, since it has had a new key or lost records since. "+
+			"Look at the records before you send it again, which would undo any later change of them")
+	}
+	return problemf(http.StatusGone, "this archive does not have that write, so send it again. Its disk has gone back, or a copy of the node has taken over")
 }

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/model/schema"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/summary/manifest"
 )
 
 // Archive is a machine's own archive, as its clients need it. It is a Member or a Mirror.
@@ -23,6 +24,9 @@ type Archive interface {
 	Pairing() *register.Status
 	// Keeps reports whether the store has the write with a token's incarnation and sequence, and has lost nothing since.
 	Keeps(name, seq uint64) bool
+	// GiveUp is for a write that the store does not keep. It reports whether the archive is sure to lack it. Whatever is acknowledged
+	// afterwards makes every folder that has that write an old one.
+	GiveUp(name, seq uint64) (lacks bool)
 	// Local returns what the machine does for its own clients alone.
 	Local() schema.Local
 }
@@ -96,6 +100,21 @@ func (m *Mirror) Keeps(name, seq uint64) bool {
 	s := m.serving.Load()
 	return s.Store != nil && (s.holdsEntry(name, seq) || m.holdsWrite(s, name, seq)) && !s.Store.LostSince(seq)
 }
+
+// GiveUp implements Archive.
+func (m *Member) GiveUp(name, seq uint64) bool {
+	m.Store.OutdateOthers()
+	return !m.Holds(name, seq) && knowsAllAt(m.Witness.FirstEra(), seq)
+}
+
+// GiveUp implements Archive. A mirror acknowledges only under an epoch of the register, which begins with an entry.
+func (m *Mirror) GiveUp(name, seq uint64) bool {
+	s := m.serving.Load()
+	return s.Store != nil && !s.holdsEntry(name, seq) && !m.holdsWrite(s, name, seq) && knowsAllAt(m.lineage.Load().FirstEra(), seq)
+}
+
+// knowsAllAt reports whether a disk knows who made its write with a sequence. A new key or a salvage keeps writes, and forgets their eras.
+func knowsAllAt(first manifest.Era, seq uint64) bool { return first.Start == 0 || seq > first.Start }
 
 // Local implements Archive.
 func (*Mirror) Local() schema.Local { return schema.Local{} }

@@ -37,9 +37,19 @@ func (m *Member) readsAtHome() bool {
 	return left > 0
 }
 
+var errNoLease = errors.New("this node has neither its witnesses' lease nor a home lease, so a copy of it may have deleted records")
+
+// Shows returns nil while a member with no register may send records straight from its store. A successor waits out both leases.
+func (m *Member) Shows() error {
+	if m.Witness.Leased(m.cfg.Clock()) || m.readsAtHome() {
+		return nil
+	}
+	return errNoLease
+}
+
 // debt returns the member's. A register has none: it begins only once that is paid, and no home lease begins until it is closed.
 func (m *Member) debt(now clock.Instant) witness.Debt {
-	if m.paired() || len(m.cfg.Chain.Current().Members) == 1 {
+	if m.paired() {
 		return witness.Debt{}
 	}
 	return m.Witness.Home.Debt(now)
@@ -64,7 +74,7 @@ func (w *Write) owed() error {
 	case d.Left > 0:
 		return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged in %v. %s", ErrOwed, d.Left.Round(time.Second), remedy)
 	}
-	return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged when more witnesses are back. %s", ErrOwed, remedy)
+	return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged once the witnesses that it had at its vouch or accept-loss are back. %s", ErrOwed, remedy)
 }
 
 // Local implements Archive.

@@ -65,8 +65,8 @@ type Write struct {
 	bytes   int64    // of the records in the log, at most
 	// queued says that the batch has had its place in the store's queue. It is then never tried again, since later writes of its records have been let go.
 	queued bool
-	// mayQueue is set by MayQueue, which is about another queue.
-	mayQueue bool
+	// mayQueue is set by MayQueue, which is about another queue. So is mayOwe, even beside a mirror: a write that owes has had its rounds.
+	mayQueue, mayOwe bool
 
 	admitted
 	prepared

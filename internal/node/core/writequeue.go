@@ -20,8 +20,8 @@ var ErrQueued = errors.New("queued on this node's disk, and not yet saved")
 // flushPoll is how often a node with queued writes looks whether its witnesses are back.
 const flushPoll = time.Second
 
-// MayQueue lets the write end with ErrQueued where it would be turned away for want of witnesses. It is called before the first step.
-func (w *Write) MayQueue() { w.mayQueue = w.member != nil && w.member.queues() }
+// MayQueue lets the write end with ErrQueued where it would be turned away for want of witnesses, or for a debt. It is called before the first step.
+func (w *Write) MayQueue() { w.mayOwe, w.mayQueue = true, w.member != nil && w.member.queues() }
 
 // queues reports whether the member's log may run ahead of all other machines.
 func (m *Member) queues() bool { return m.Leader == nil && !m.paired() }
@@ -33,7 +33,7 @@ func (m *Member) cutOff() bool { return m.Register.CutOff() || !m.Witness.Leased
 func (w *Write) endUnacknowledged(cause error) {
 	token := w.token
 	switch {
-	case !w.mayQueue:
+	case !w.mayQueue && (!w.mayOwe || !errors.Is(cause, ErrOwed)):
 		w.end(cause)
 	case store.Refused(w.err):
 		w.end(fmt.Errorf("%w. Nothing was queued, since by this node's own disk: %s", cause, w.err.Error()))

@@ -54,13 +54,29 @@ func (b *badRows) add(row datafile.BadRow) {
 // changes counts records.
 type changes struct{ added, replaced, deleted, heldBack int }
 
-// catchUp reads what has changed, if that is enough, and otherwise everything.
+// catchUp reads the source once. At a node that owes a home lease, deletes and hidings take effect long before they are acknowledged.
+// The read goes on past them, and fails only at its end.
 func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes, err error) {
 	defer bug.Contain(&err)
 	to := &importer.Uploader{Node: node, Patience: time.Minute, Access: r.Access(), Waiting: func(error) {}}
 	if err := to.Connect(ctx); err != nil {
 		return done, err
 	}
+	var queue client.Queue
+	if network, _ := node.Network(ctx); !network.Local.CutOff { // a debt shows only once the node is ready, so it cannot be asked for
+		to.Node = node.Queueing(&queue)
+	}
+	if done, err = r.read(ctx, to); err == nil {
+		err = node.Confirm(ctx, to.Archive, &queue)
+	}
+	if _, waits := errors.AsType[client.StillQueued](err); waits {
+		err = errors.New("its changes have taken effect, and are not yet saved; 'tidewater status' says why")
+	}
+	return done, err
+}
+
+// read reads what has changed, if that is enough, and otherwise everything.
+func (r *reader) read(ctx context.Context, to *importer.Uploader) (done changes, err error) {
 	if done.replaced, err = to.Restrict(ctx, r.Name); err != nil {
 		return done, err
 	}

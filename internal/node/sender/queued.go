@@ -12,7 +12,10 @@ import (
 // A receiver that is cut off from its witnesses only queues what it is sent. The sender goes on, since its link may not be there
 // when the receiver's is back. But it counts nothing as forwarded, and forgets no delete, until the receiver has acknowledged it.
 
-var errQueuedLost = lost("the receiving archive has lost changes that it had only queued, and perhaps earlier ones")
+var (
+	errQueuedLost   = lost("the receiving archive has lost changes that it had only queued, and perhaps earlier ones")
+	errQueuedUntold = lost("the receiving archive has had a new key or lost records, and cannot tell whether it has the changes that it had only queued")
+)
 
 // queued is the part of a state that the receiver has not acknowledged.
 type queued struct {
@@ -61,7 +64,9 @@ func (s *Sender) confirm(ctx context.Context) error {
 	switch sent := s.state.Queued.Tokens != nil; {
 	case client.IsLost(err) && sent:
 		return errQueuedLost
-	case client.IsLost(err): // those were other writers'
+	case client.IsUntold(err) && sent:
+		return errQueuedUntold
+	case client.IsLost(err), client.IsUntold(err): // those were other writers'
 		s.queue = client.Queue{}
 		return err
 	case err != nil || !sent:

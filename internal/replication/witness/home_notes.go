@@ -46,14 +46,14 @@ const (
 	leaseOwed            // whatever they are
 )
 
-// readNotes takes damaged ones for none, but for the wait, which is safe to assume.
+// readNotes takes damaged ones for none, but for the wait and a debt, which are safe to assume.
 func readNotes(home vfs.FS) (n notes, err error) {
 	if err = vfs.LoadCBOR(home, notesFile, plainNotesFormat, &n); errors.Is(err, vfs.ErrNewerFormat) {
 		err = vfs.LoadCBOR(home, notesFile, notesFormat, &n)
 	}
 	switch {
 	case errors.Is(err, vfs.ErrCorrupt):
-		n = notes{Takeover: leaseOwed}
+		n = notes{Takeover: leaseOwed, Home: homeNote{Damaged: true}}
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return n, err
 	}

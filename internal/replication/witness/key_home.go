@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 // Each claim states its process's home lease and its debt. A claim replaces only one that its process has seen, so whoever
 // hears a read quorum learns of every debt, whatever its folder has forgotten. experiments/homelease has the model.
 
+// replaced stands for witnesses that the node no longer has.
+const replaced = math.MaxUint64
+
 // noteDebtEvery is how much of its payment a process can forget in a crash.
 const noteDebtEvery = time.Minute
 
@@ -28,8 +32,8 @@ type HomeLease struct {
 	carried time.Duration
 	// last is the last process that could take a home lease in this folder, unless it stopped cleanly.
 	last claimant
-	// unheard is what an earlier process may be owed, if the operator has vouched and too few witnesses have said since. It becomes a
-	// debt if they are replaced first. Among names those witnesses.
+	// unheard is what an earlier process may be owed, if the operator has vouched and too few witnesses have said since. Among names
+	// those witnesses, or is replaced. One that is never heard may go on confirming that process, so only the operator can end it then.
 	unheard time.Duration
 	among   uint64
 	// The claims up to settled, but for that of crashed, are accounted for in the folder. Met has the debts of the others that are.
@@ -38,6 +42,9 @@ type HomeLease struct {
 	// unproven says that the process was vouched for, and has yet to shut out an original. That would not know to owe it anything.
 	unproven bool
 	ended    bool // the operator's last word says that every earlier process has
+	damaged  bool // see homeNote
+	// unknown says that a process may have run that the folder knows nothing of, and so may have queued writes in another.
+	unknown bool
 }
 
 // homeView is what readers and writers see of a HomeLease.
@@ -62,6 +69,8 @@ type homeNote struct {
 	Owed, Unheard time.Duration
 	// While Unheard is set, the mark tells of a check that has not heard every claim. So the HomeLease's own are kept.
 	Among, Settled, Crashed uint64
+	// Damaged says that earlier notes were, and the witnesses have yet to show their claims. None counts as settled meanwhile.
+	Damaged bool `cbor:",omitempty"`
 }
 
 // Since returns when the witnesses last confirmed the process, and how much of its home lease is left.
@@ -109,6 +118,9 @@ func (h *HomeLease) open(cfg *Config, n homeNote, passed, crashed uint64) {
 	if n.Unheard > 0 {
 		h.settled, h.crashed = n.Settled, n.Crashed
 	}
+	if h.damaged = n.Damaged; h.damaged {
+		h.settled, h.crashed = 0, 0
+	}
 	h.met = map[uint64]time.Duration{n.Last.Nonce: n.Last.Owed}
 	if !h.outlives(n.Last) {
 		h.owe(clock.Instant{}, n.Last.Lease)
@@ -132,9 +144,20 @@ func (h *HomeLease) inherit(now clock.Instant, debt time.Duration) {
 	h.owed, h.paidTo = max(h.left(now), debt), 0
 }
 
+// oweUnknown takes on the home lease of a process that no claim or note describes. That is taken to be this one's own, or the last that
+// the folder knows of.
+func (h *HomeLease) oweUnknown(now clock.Instant) {
+	h.owe(now, h.feared())
+	h.foreign = true
+}
+
+func (h *HomeLease) feared() time.Duration { return max(h.length, h.last.Lease) }
+
+func (h *HomeLease) isSettled(s stamp) bool { return s.Major <= h.settled && s.Major != h.crashed }
+
 // isNews reports whether a claim would add to the debt.
 func (h *HomeLease) isNews(s stamp) bool {
-	if len(s.Witnesses) == 0 || s.Major <= h.settled && s.Major != h.crashed {
+	if len(s.Witnesses) == 0 || h.isSettled(s) {
 		return false
 	}
 	c := claimantOf(s)
@@ -144,8 +167,11 @@ func (h *HomeLease) isNews(s stamp) bool {
 	return c.Owed > 0 || c.Lease > 0 && !h.outlives(c)
 }
 
-// meet takes a claim whose signature has been checked.
+// meet takes an echoed claim. Its signature has been checked if it is news. A forged one can otherwise cost one empty entry.
 func (h *HomeLease) meet(now clock.Instant, s stamp) {
+	if _, known := h.met[s.Tag]; s.exists() && !known && !h.isSettled(s) {
+		h.unknown = true
+	}
 	if !h.isNews(s) {
 		return
 	}
@@ -172,30 +198,35 @@ func (h *HomeLease) state(now clock.Instant, s stamp) stamp {
 // forgive takes the operator's word that every other process up to an incarnation has ended.
 func (h *HomeLease) forgive(upTo uint64) {
 	h.owed, h.paidTo, h.unheard, h.last.Lease = 0, 0, 0, 0
-	h.settled, h.crashed, h.ended = max(h.settled, upTo), 0, true
+	h.settled, h.crashed, h.ended, h.damaged = max(h.settled, upTo), 0, true, false
 }
 
-// passBlind is for a check that ends on the operator's word. The witnesses may then know nothing of the last process, or may be yet
-// to say. That is taken to have had this one's home lease, or the last that the folder knows of.
+// passBlind is for a check that ends on the operator's word. The witnesses may then know nothing of the last process, or may be yet to say.
 func (h *HomeLease) passBlind(now clock.Instant, witnessesKnow bool, among uint64) {
-	switch feared := max(h.length, h.last.Lease); {
+	switch {
 	case h.ended:
-	case witnessesKnow:
-		h.unheard, h.among = max(h.unheard, feared), among
+	case !witnessesKnow:
+		h.oweUnknown(now)
+	case h.unheard == 0:
+		h.unheard, h.among = h.feared(), among
 	default:
-		h.owe(now, feared)
+		h.unheard = max(h.unheard, h.feared())
 	}
-	h.ended, h.unproven, h.foreign = false, true, true
+	h.ended, h.unproven, h.foreign, h.unknown = false, true, true, true
 }
 
 // pay follows the witnesses, who are named by among. ShutOut says that so many hold this process's claim that no other gets a lease.
-func (h *HomeLease) pay(now clock.Instant, among uint64, shutOut bool) {
-	if h.unheard > 0 && among != h.among {
-		h.owe(now, h.unheard)
+// Heard says that this is so even if those who were removed unheard still give leases.
+func (h *HomeLease) pay(now clock.Instant, among uint64, shutOut, heard bool) {
+	if h.unheard > 0 && among != h.among && h.among != replaced {
+		h.owe(now, h.unheard) // which the claim carries to the new witnesses, and so to any successor
+		h.among = replaced
+	}
+	if heard && among == h.among {
 		h.unheard = 0
 	}
 	if shutOut {
-		h.unheard, h.unproven = 0, false
+		h.unproven, h.damaged = false, false
 	}
 	switch left := h.left(now); {
 	case left == 0:
@@ -213,7 +244,7 @@ func (h *HomeLease) stop(own stamp) {
 }
 
 func (h *HomeLease) note() (n homeNote) {
-	if n = (homeNote{Last: h.last, Owed: h.owed, Unheard: h.unheard}); h.unheard > 0 {
+	if n = (homeNote{Last: h.last, Owed: h.owed, Unheard: h.unheard, Damaged: h.damaged}); h.unheard > 0 {
 		n.Among, n.Settled, n.Crashed = h.among, h.settled, h.crashed
 	}
 	return n

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 )
 
 // What a Witness tells its HomeLease.
@@ -16,41 +17,65 @@ func (w *Witness) signClaim(now clock.Instant, s stamp) {
 // stepHomeLease follows stepLease.
 func (w *Witness) stepHomeLease(now clock.Instant) {
 	h := &w.Home
-	if h.owed > 0 || h.unheard > 0 || h.unproven {
-		h.pay(now, w.pledges.witnessesName(), w.phase == checked && w.panel.shutsOut())
+	if h.unknown {
+		w.cfg.Store.OutdateOthers()
+	}
+	if h.owed > 0 || h.unheard > 0 || h.unproven || h.damaged {
+		shutOut := w.phase == checked && w.panel.shutsOut()
+		h.pay(now, w.pledges.witnessesName(), shutOut, shutOut && w.heardClaimQuorum())
 	}
 	if h.left(now) > h.carried {
 		w.signClaim(now, w.claim)
+	}
+	if w.phase == checked {
+		h.last = claimant{} // whatever that is owed is in the debt
 	}
 	if w.phase != checked || len(w.pledges.witnessing()) == 0 {
 		h.from = clock.Instant{}
 		return
 	}
-	if h.last = (claimant{}); len(w.claim.Witnesses) > 0 {
+	if len(w.claim.Witnesses) > 0 {
 		h.last = claimantOf(w.claim)
 	}
 	// A witness of an earlier release would let a successor of that release take over, which owes nothing.
-	if from := w.lessee.leasedFrom.Load(); h.length == 0 || h.unproven || w.pairer.paired() || slices.ContainsFunc(w.panel.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
+	if from := w.lessee.leasedFrom.Load(); h.length == 0 || h.unproven || h.unheard > 0 || w.pairer.paired() || slices.ContainsFunc(w.panel.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
 		h.from = clock.Instant{}
 	} else if from != nil && leased(now, from) {
 		h.from = *from
 	}
 }
 
+// heardClaimQuorum is panel.shutsOut with no allowance for witnesses that were removed before they held the claim.
+func (w *Witness) heardClaimQuorum() bool {
+	witnesses := w.pledges.own().Witnesses
+	holders, _ := w.panel.tally(witnesses, func(c *contact) bool { return c.claimed })
+	return holders+w.panel.departed(witnesses) >= rules.ClaimQuorum(len(witnesses))
+}
+
+// everJoined reports whether the alliance has had another member, and so whether any process can have had a home lease.
+func (w *Witness) everJoined() bool { return w.member.roster.Slots() > 1 }
+
 func (w *Witness) openHomeLease() {
 	crashed := w.mark.passed
 	if w.mark.place == 0 {
 		crashed = 0
 	}
-	if w.Home.open(&w.cfg, w.notes.Home, w.mark.passed, crashed); w.allEnded && w.waives(0) {
+	w.Home.open(&w.cfg, w.notes.Home, w.mark.passed, crashed)
+	// No claim under this key tells of the process that had the archive's earlier key, or of all that damaged notes did.
+	if newKey := w.member.self().EarlierKeys > 0 && len(w.state.Lineage) == 0; newKey || w.Home.damaged && w.everJoined() {
+		w.Home.oweUnknown(clock.Instant{})
+	}
+	if w.allEnded && w.waives(0) {
 		w.Home.forgive(w.upTo)
 	}
 }
 
 // noteBlindPass comes before a check ends.
 func (w *Witness) noteBlindPass(now clock.Instant) {
-	if (w.vouched || w.accepting) && len(w.member.roster.Members) > 1 {
-		w.Home.passBlind(now, w.evidence.doubts(false) == "" && !w.inherited(), w.pledges.witnessesName())
+	if (w.vouched || w.accepting) && w.everJoined() {
+		witnesses := w.pledges.own().Witnesses
+		mayBeHeard := len(witnesses) > 0 && w.panel.remaining(witnesses) >= rules.ClaimQuorum(len(witnesses))
+		w.Home.passBlind(now, mayBeHeard && w.evidence.doubts(false) == "" && !w.inherited(), w.pledges.witnessesName())
 	}
 }
 

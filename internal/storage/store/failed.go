@@ -7,6 +7,18 @@ package store
 // Every append first removes a failed frame from the log. A copy is beyond reach, so it is made to look old:
 // whatever is acknowledged next gets a sequence number that the copy lacks.
 
+// OutdateOthers does the same for the batches that another copy of the folder may have logged since the two parted. From now on
+// every reply rests on an entry of this process. It does not block.
+func (s *Store) OutdateOthers() { s.outdates.Store(true) }
+
+// owedLocked returns the lowest sequence number under which anything is acknowledged.
+func (s *Store) owedLocked() uint64 {
+	if s.outdates.Load() {
+		return max(s.owed, s.openedAt+1)
+	}
+	return s.owed
+}
+
 // skipFailedLocked comes before a batch. It gives the sequence numbers of failed batches to empty ones.
 func (s *Store) skipFailedLocked(in room) error { return s.skipToLocked(s.offered, in) }
 
@@ -16,7 +28,7 @@ func (s *Store) outnumberFailedLocked() error {
 	if err := s.skipFailedLocked(reserveToo); err != nil {
 		return err
 	}
-	return s.skipToLocked(s.owed, reserveToo)
+	return s.skipToLocked(s.owedLocked(), reserveToo)
 }
 
 // skipToLocked logs empty batches up to a sequence number.
@@ -39,7 +51,7 @@ func (s *Store) endLog() {
 	if !s.saver.released.Load() && !s.cfg.ShowsPending {
 		_ = s.wal.sync() // or else the register shows those entries again
 	}
-	if s.wal.discardFailed() == nil && s.Seq() >= max(s.offered, s.owed) {
+	if s.wal.discardFailed() == nil && s.Seq() >= max(s.offered, s.owedLocked()) {
 		_ = s.wal.seal()
 	}
 }

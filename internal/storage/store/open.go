@@ -235,7 +235,7 @@ func (s *Store) unloadReplayed() {
 
 // resume makes what was read from the logs durable, and goes on in the last.
 func (s *Store) resume(logs []uint64, extents []commitlog.Extent) error {
-	if len(logs) == 0 {
+	if s.openedAt = s.Seq(); len(logs) == 0 {
 		if err := s.prepareLog(); err != nil {
 			return err
 		}

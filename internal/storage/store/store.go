@@ -125,6 +125,9 @@ type Store struct {
 	patrol   patrol
 	counters counters
 
+	openedAt uint64      // the last sequence number that Open found
+	outdates atomic.Bool // see OutdateOthers
+
 	// The turn guards the rest.
 	offered  uint64 // the last sequence number given to the log, which may have failed to take it
 	owed     uint64 // nothing is acknowledged under a lower sequence number; see failed.go

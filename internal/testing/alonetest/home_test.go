@@ -66,6 +66,10 @@ func TestAnOfficeWhosePartnerIsOffWorksOnAndIsToldSo(t *testing.T) {
 func (p *pair) takeOtherData(flags ...string) {
 	other := clustertest.Start(p.t, 1)
 	clustertest.WriteSites(p.t, other.Nodes[0], clustertest.Sites("pier", 1, 9, ""))
+	p.takeDataOf(other, flags...)
+}
+
+func (p *pair) takeDataOf(other *clustertest.Cluster, flags ...string) {
 	other.Stop(0)
 	p.Stop(0)
 	p.putBack(other.Folder(0))

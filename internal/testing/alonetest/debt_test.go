@@ -1,0 +1,90 @@
+package alonetest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/clustertest"
+)
+
+func TestANodeThatOwesTellsWhichWritesItLacksAndWhichItCannotKnow(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	p := startPair(t, withHomeLease)
+	early, _ := p.queue(200, "POST", "/bulk", clustertest.Sites("dune", 3, 1, ""))
+	for range 9 {
+		clustertest.WriteSites(t, p.office, clustertest.Sites("dune", 3, 1, ""))
+	}
+	late, _ := p.queue(200, "POST", "/bulk", clustertest.Sites("dune", 3, 1, ""))
+	other := clustertest.Start(t, 1)
+	for range 5 {
+		clustertest.WriteSites(t, other.Nodes[0], clustertest.Sites("pier", 1, 1, ""))
+	}
+	p.takeDataOf(other)
+	p.queue(202, "DELETE", "/items/pier0", "")
+	p.queue(409, "GET", "/writes/"+early.Get("Tidewater-Write"), "")
+	p.queue(410, "GET", "/writes/"+late.Get("Tidewater-Write"), "")
+}
+
+func TestANewKeyWithNoDataOwesTheEarlierKeysHomeLease(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	c := clustertest.Start(t, 3)
+	c.Stop(2)
+	n, folder := c.Nodes[2], c.Folder(2)
+	clustertest.MustRun(t, "steward", "remove", "--dir", c.Dir, n.Archive, "--url", c.Nodes[0].URL)
+	clustertest.Check(t, os.RemoveAll(folder))
+	clustertest.MustRun(t, "node", "init", "--dir", folder, "--archive", n.Archive, "--addr", n.PeerAddr, "--peer-listen", n.PeerAddr, "--listen", strings.TrimPrefix(n.URL, "http://"))
+	clustertest.MustRun(t, "steward", "admit", "--dir", c.Dir, filepath.Join(folder, "card.json"), "--url", c.Nodes[0].URL)
+	rewrite(t, filepath.Join(c.Dir, "roster.pem"), filepath.Join(folder, "roster.pem"), "%s")
+	settings := filepath.Join(folder, config.SettingsFile)
+	rewrite(t, settings, settings, "home_lease = \"10m\"\n%s")
+	token, err := os.ReadFile(filepath.Join(folder, "write.token"))
+	clustertest.Check(t, err)
+	n.Token = strings.TrimSpace(string(token))
+	c.Up()
+	clustertest.WriteSites(t, n, clustertest.Sites("pier", 1, 2, ""))
+	wantDelete := func(want int, id string) {
+		t.Helper()
+		if status, reply := clustertest.Request(t, "DELETE", n.URL+"/collections/"+n.Archive+"/items/"+id, n.Token, ""); status != want {
+			t.Fatalf("got %d, and not %d: %s", status, want, reply)
+		}
+	}
+	wantDelete(503, "pier0")
+	time.Sleep(11 * time.Minute)
+	wantDelete(204, "pier1")
+}
+
+// rewrite puts the text of one file into another, by a format.
+func rewrite(t *testing.T, from, to, format string) {
+	text, err := os.ReadFile(from)
+	clustertest.Check(t, err)
+	clustertest.Check(t, os.WriteFile(to, fmt.Appendf(nil, format, text), 0o600))
+}
+
+func TestANodeThatOwesAppliesTheDeletesOfAFollowedSourceWithAHiddenRow(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "log.csv")
+	write := func(rows string) {
+		const head = "id,date,title,tidewater:visibility\n1,2024-03-14,erosion,public\n2,2024-03-14,nest,own\n"
+		clustertest.Check(t, os.WriteFile(file, []byte(head+rows+"4,2024-03-14,erosion,public\n"), 0o600))
+	}
+	write("3,2024-03-14,erosion,public\n")
+	p := startPair(t, withHomeLease)
+	settings := filepath.Join(p.Folder(0), config.SettingsFile)
+	rewrite(t, settings, settings, fmt.Sprintf("%%s\n[[source]]\nname = 'log'\nevery = '1s'\ncommand = ['cat', %q]\n", file))
+	p.takeOtherData()
+	p.partnerFinds(map[string]int64{"erosion": 3})
+	write("")
+	p.partnerFinds(map[string]int64{"erosion": 2})
+	clustertest.Eventually(t, "the source shows as not yet saved", func() bool {
+		return strings.Contains(p.read(200, "/network").Get("sources.0.problem").Str, "not yet saved")
+	})
+}
