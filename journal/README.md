@@ -194,6 +194,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [damage-and-repair](damage-and-repair.md) | Lost buffers, damaged segments and repairs |
 | [late-damage](late-damage.md), in part | Damage after a page's check |
 | [takedowns](takedowns.md) | Purging deleted bytes, the scrub and a full disk |
+| [backup-papers](backup-papers.md) | The roster and settings in a backup |
 | [shared-backups](shared-backups.md) | Backups that copy each segment once, to a folder or a bucket |
 
 ## Overload and the clients' port

@@ -14,7 +14,7 @@ FAULTS = [
     Fault("A reset is not noted", "replication/witness/check_orphan.go", "reset := ev.pledges.justReset() && ", "reset := false && "),
     Fault("Any note covers any step", "replication/witness/check_orphan.go", "ev.member.roster.Shared(ev.notes.Roster) >= n", "ev.notes.Roster != 0"),
     Fault("A header settles a missed change of stewards", "replication/witness/check_echo.go", " && !w.evidence.missedStewards() {", " {"),
-    Fault("accept-loss covers processes that started after it", "replication/witness/home_accept.go", " && startTick(s.Major, s.Tag) <= w.tick", ""),
+    Fault("accept-loss covers writes that it did not name", "replication/witness/home_accept.go", "(p.incarnation <= a.ranHere || !p.point().After(a.entries))", "a.waives(p.incarnation)", (Tests("replication/witness"),)),
     Fault("A card that says unused counts as empty", "node/steward/card.go", 'Used: c.Alliance == ""', "Used: !c.Unused", CARDS),
     Fault("A bound node starts in another alliance", "replication/witness/newcomer.go", "case roster.AllianceID(alliance) != member.roster.AllianceID():", "case alliance == nil:", BINDING),
     Fault("A bound node takes in data", "replication/witness/newcomer.go", "case b.cfg.Store.Seq() > 0 &&", "case false &&", BINDING),

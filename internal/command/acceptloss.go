@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -12,10 +13,12 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/sender"
 	"tidewater/internal/node/steward"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/salvage"
 	"tidewater/internal/replication/witness"
+	"tidewater/internal/storage/store"
 )
 
 func newAcceptLossCommand() *cobra.Command {
@@ -27,8 +30,9 @@ func newAcceptLossCommand() *cobra.Command {
 newer copy exists, stop it and run this: its next start goes on from the disk
 as it is. The missing records stay lost, and records deleted since come back.
 
-Of its mirror's writes, a node gives up only those that it has already reported
-as lacking. So start it first, and run this once it asks for it.`,
+It gives up only the writes that the folder knows of: those that the node has
+acknowledged there, or has reported as lacking. So start the node first, and run
+this once it asks for it.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runAcceptLoss(dir, withoutMirror, ended, cmd.OutOrStdout())
 		},
@@ -87,6 +91,17 @@ func runAcceptLoss(dir string, withoutMirror, ended bool, out io.Writer) error {
 	for _, cause := range damage {
 		fmt.Fprintln(out, "Set aside:", cause)
 	}
-	_, err = fmt.Fprintf(out, "At its next start, %s goes on from what its disk holds.\n", f.archive)
+	held, _ := store.LastWrite(storeOf(dir)) // the start reports a store that cannot be read
+	last, err := witness.GivenUp(vfs.OS(dir))
+	if err = cmp.Or(err, sender.NoteRestore(vfs.OS(dir), held)); err != nil {
+		return err
+	}
+	named := "It knows of no write that it lacks. If another machine shows one, it asks for this command again."
+	if last > held {
+		named = fmt.Sprintf("It gives up the writes after %d, up to %d, and no later one.", held, last)
+	} else if last > 0 {
+		named = fmt.Sprintf("It gives up whatever it lacks up to write %d, and no later one.", last)
+	}
+	_, err = fmt.Fprintf(out, "At its next start, %s goes on from what its disk holds. %s\n", f.archive, named)
 	return err
 }

@@ -29,7 +29,8 @@ func newBackupCommand() *cobra.Command {
 		Use: "backup", Short: "Copy a node's records and state into a folder or a bucket, while it runs", Args: cobra.NoArgs,
 		Long: `Copies every write acknowledged so far, and checks each byte on the way. It refuses
 data that lacks such a write. With a mirror it works on either machine's folder, if that
-machine is running and in step. Keys, tokens and settings are not copied.
+machine is running and in step. A node's backup also holds its roster and settings, and
+all else that it needs but its keys and tokens.
 
 With --into, backups share their files, so each copies only what is new.`,
 		Example: `  tidewater backup --dir harbor --to /backups/harbor-2027-01-05
@@ -77,9 +78,13 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		}
 		word = backup.Word{Given: s.inStep, LastWrite: s.confirmed}
 	}
+	papers, err := papersOf(f)
+	if err != nil {
+		return err
+	}
 	host, hangUp := callerFor(dir)
 	defer hangUp()
-	from := backup.Source{Home: vfs.OS(dir), Data: dataOf(dir), Archive: f.archive, Word: word, Shelves: host}
+	from := backup.Source{Home: vfs.OS(dir), Data: dataOf(dir), Archive: f.archive, Word: word, Papers: &papers, Shelves: host}
 	if to != "" {
 		err = backUpTo(ctx, from, to, out)
 	} else {

@@ -18,6 +18,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/sender"
 	"tidewater/internal/replication/backup"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/witness"
@@ -46,7 +47,10 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Checks the backup, and puts it in place of the data folder, which is kept under
 another name. If the node acknowledged writes after the backup was made, it takes
 them from its mirror; without one it stays in recovery until you run accept-loss.
-If the archive has shelves, they must be running, and are given what they lack.`,
+If the archive has shelves, they must be running, and are given what they lack.
+
+On a new machine, the folder needs only node.key and the token files. The backup
+gives it the roster, the settings and the files that those name.`,
 		Example: "  tidewater restore --dir harbor --from /backups/harbor-2027-01-05",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runRestore(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
@@ -59,15 +63,23 @@ If the archive has shelves, they must be running, and are given what they lack.`
 
 func runRestore(ctx context.Context, o restoreOptions, out io.Writer) error {
 	dir := o.dir
-	archive, err := archiveOf(dir)
-	if err != nil {
-		return err
+	if isAbsent(config.KeyPath(dir)) {
+		if _, err := archiveOf(dir); err != nil {
+			return fmt.Errorf("%w. To restore a lost one, first put its %s there", err, config.KeyFile)
+		}
 	}
 	release, err := claimToRepair(dir)
 	if err != nil {
 		return err
 	}
 	defer release()
+	if err := o.restorePapers(ctx, out); err != nil {
+		return err
+	}
+	archive, err := archiveOf(dir)
+	if err != nil {
+		return err
+	}
 	label, err := restoreData(ctx, vfs.OS, o, archive, out)
 	if err != nil {
 		return err
@@ -120,6 +132,11 @@ func restoreData(ctx context.Context, disk func(dir string) vfs.FS, o restoreOpt
 		return label, unchanged(err)
 	} else if withdrawn {
 		fmt.Fprintln(out, "The earlier accept-loss no longer holds, since it was for the former data.")
+	}
+	if !config.IsMirror(dir) {
+		if err := cmp.Or(witness.NoteRestore(home, label.Seq), sender.NoteRestore(home, label.Seq)); err != nil {
+			return label, unchanged(err)
+		}
 	}
 	datadir.MoveReserve(data, filepath.Join(place, restoringDir))
 	if err := errors.Join(disk(place).Rename(restoringDir, restoredDir), disk(place).SyncDir(".")); err != nil {

@@ -82,25 +82,49 @@ func backUpInto(ctx context.Context, from backup.Source, o backupOptions, out io
 }
 
 // fill restores a backup of either form into an empty data folder.
-func (o restoreOptions) fill(ctx context.Context, data vfs.FS, disk func(dir string) vfs.FS, archive string) (backup.Label, error) {
+func (o *restoreOptions) fill(ctx context.Context, data vfs.FS, disk func(dir string) vfs.FS, archive string) (backup.Label, error) {
 	access, hangUp := accessFor(o.dir)
 	defer hangUp()
 	shelves := backup.Shelves(access)
-	if !isBucket(o.from) && !isVault(o.from) && o.name+o.s3 == "" {
+	if o.isWhole() {
 		return backup.Restore(ctx, data, disk(o.from), archive, shelves)
 	}
-	vault, err := openVault(o.from, o.s3)
+	vault, archive, err := o.choose(ctx, archive)
 	if err != nil {
 		return backup.Label{}, err
 	}
-	if o.name == "" {
-		key, err := nodeKeyIn(o.dir)
-		if err == nil {
-			o.name, err = vault.Latest(ctx, archive, key)
-		}
-		if err != nil {
-			return backup.Label{}, err
-		}
-	}
 	return vault.Restore(ctx, data, archive, o.name, shelves)
+}
+
+// describe reads the label and the papers of a backup of either form.
+func (o *restoreOptions) describe(ctx context.Context, archive string) (backup.Label, backup.Papers, error) {
+	if o.isWhole() {
+		return backup.Describe(vfs.OS(o.from))
+	}
+	vault, archive, err := o.choose(ctx, archive)
+	if err != nil {
+		return backup.Label{}, backup.Papers{}, err
+	}
+	return vault.Describe(ctx, archive, o.name)
+}
+
+// isWhole reports whether the backup is one that was made with --to.
+func (o *restoreOptions) isWhole() bool {
+	return !isBucket(o.from) && !isVault(o.from) && o.name+o.s3 == ""
+}
+
+// choose opens the vault, and names its latest backup unless the operator has named one. An empty archive stands for that of the folder's key.
+func (o *restoreOptions) choose(ctx context.Context, archive string) (backup.Vault, string, error) {
+	vault, err := openVault(o.from, o.s3)
+	if err != nil || archive != "" && o.name != "" {
+		return vault, archive, err
+	}
+	key, err := nodeKeyIn(o.dir)
+	if err == nil && archive == "" {
+		archive, err = vault.ArchiveOf(ctx, key)
+	}
+	if err == nil && o.name == "" {
+		o.name, err = vault.Latest(ctx, archive, key)
+	}
+	return vault, archive, err
 }

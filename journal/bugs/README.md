@@ -408,6 +408,10 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Backups, restores and purges
 
+- [A backup in a new folder passed for the current node](a-restored-folder-passed-for-current.md)
+- [The files that were saved once did not bring a node back](a-backup-lacked-the-settings.md)
+- [`accept-loss` gave up later writes if a clock was wrong](accept-loss-went-by-the-clock.md)
+- [A restored boat skipped the rest of its voyage](a-restored-boat-skipped-its-voyage.md)
 - [A backup across a restart let a lost write's token pass](backup-across-a-restart.md)
 - [A backup during a refill saved the old data](backup-during-a-refill.md)
 - [A node that lacked its mirror's writes was backed up, and called purged](backup-of-a-lagging-node.md)

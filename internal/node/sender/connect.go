@@ -41,7 +41,7 @@ func (s *Sender) connect(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("%s runs a release before 0.5.0, and must be upgraded to take forwarded records", receiver), err)
 	}
 	if err == nil {
-		s.state, err = s.firstState(receiver, told.Last)
+		s.state, err = s.firstState(ctx, receiver, told.Last)
 	}
 	if err == nil {
 		s.receiver, s.bytes = receiver, mostBytes
@@ -56,7 +56,7 @@ func (s *Sender) connect(ctx context.Context) error {
 }
 
 // firstState returns the saved state if that agrees with the receiver's last batch, or a new one if the operator has chosen a place.
-func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) {
+func (s *Sender) firstState(ctx context.Context, receiver string, last sources.Batch) (state, error) {
 	saved, unread := loadState(s.Dir, receiver)
 	others, err := s.othersUnmet()
 	if err != nil {
@@ -73,6 +73,10 @@ func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) 
 		chosen = state{Cursor: s.From, Refused: slices.DeleteFunc(slices.Concat(saved.Refused, saved.Queued.Deletes, saved.Unsent), change.isWrite), Leaving: saved.Leaving}
 	case err != nil:
 		return chosen, err
+	case chosen.Cursor != schema.FromStart && last.Number > 0:
+		if chosen.Cursor, err = s.backToRestore(ctx, receiver, cmp.Or(saved.Cursor, schema.FromStart), chosen.Cursor); err != nil {
+			return chosen, err
+		}
 	case chosen.Cursor != schema.FromStart:
 	case saved.Cursor == schema.FromStart && len(others) > 0:
 		return saved, lost("a --from now with another token has had no link yet, and may have been meant for this archive. Given again, it skips only what that one did")

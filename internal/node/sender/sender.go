@@ -59,6 +59,8 @@ type Sender struct {
 	HeldBack int
 	// GivenUp counts the deletes that were not made, and may have been of this node's own records.
 	GivenUp int
+	// Skipped counts the records of a restored backup that FromNow has passed over, and that the receiver may lack.
+	Skipped int
 
 	receiver string // its archive, once the two have agreed on the last batch
 	state    state
@@ -151,6 +153,9 @@ func writesOf(page *client.Page) (writes []change) {
 // next sends the next page of changes as a batch.
 func (s *Sender) next(ctx context.Context) (more bool, _ error) {
 	page, err := s.read(ctx, s.state.Cursor)
+	if err == nil {
+		err = s.noteMet()
+	}
 	if err != nil {
 		return false, err
 	}

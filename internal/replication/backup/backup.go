@@ -1,6 +1,6 @@
 // Package backup copies what a node must not lose into a folder, and back.
 //
-// A backup holds the vital files as a data folder would, any shelved segments, and a label. Many backups can share
+// A backup holds the vital files as a data folder would, any shelved segments, its Papers and a label. Many backups can share
 // their files in a Vault. Making one needs no help from the node, which may be running.
 package backup
 
@@ -31,6 +31,8 @@ type Label struct {
 	Archive string
 	Seq     uint64   // the last write that the backup holds
 	State   []string // the state files that it holds
+	// HasPapers is false in a backup of 0.6.0 or earlier.
+	HasPapers bool
 }
 
 // ErrUnchecked means that nothing shows whether a node's data has every write that the node acknowledged.
@@ -49,6 +51,7 @@ type Source struct {
 	Home, Data vfs.FS
 	Archive    string
 	Word       Word
+	Papers     *Papers // or nil
 	// Shelves is used only if the archive has shelved segments.
 	Shelves shelf.Host
 }
@@ -99,6 +102,9 @@ func (s Source) copyTo(ctx context.Context, dst vfs.FS, files *pool, by store.Co
 	if err == nil {
 		err = acknowledged.HeldBy(dst, label.Seq)
 	}
+	if label.HasPapers = s.Papers != nil; err == nil && label.HasPapers {
+		err = vfs.SaveCBOR(dst, papersFile, papersFormat, s.Papers)
+	}
 	if err != nil {
 		return label, nil, err
 	}
@@ -115,13 +121,17 @@ func (l *Label) isOf(archive string) error {
 	return nil
 }
 
-// Restore fills the empty data folder from a backup of archive that Make wrote, checking every byte.
-func Restore(ctx context.Context, data, src vfs.FS, archive string, shelves Shelves) (Label, error) {
-	var label Label
+func loadLabel(src vfs.FS) (label Label, _ error) {
 	err := vfs.LoadCBOR(src, labelFile, labelFormat, &label)
 	if errors.Is(err, fs.ErrNotExist) {
 		return label, errors.New("this is not a backup, or it was never finished")
 	}
+	return label, err
+}
+
+// Restore fills the empty data folder from a backup of archive that Make wrote, checking every byte.
+func Restore(ctx context.Context, data, src vfs.FS, archive string, shelves Shelves) (Label, error) {
+	label, err := loadLabel(src)
 	if err = cmp.Or(err, label.isOf(archive), datadir.CheckDataFormats(src)); err != nil {
 		return label, err
 	}

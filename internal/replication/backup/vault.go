@@ -272,21 +272,28 @@ func (v Vault) Latest(ctx context.Context, archive string, key ed25519.PublicKey
 
 func noBackup(archive string) error { return fmt.Errorf("it has no finished backup of %s", archive) }
 
-// Restore is that function for one of a vault's backups.
-func (v Vault) Restore(ctx context.Context, data vfs.FS, archive, name string, shelves Shelves) (Label, error) {
+// named returns the contents of one of an archive's backups.
+func (v Vault) named(ctx context.Context, archive, name string) (contents, error) {
 	names, err := v.Backups(ctx, archive)
 	switch {
 	case err != nil:
-		return Label{}, err
+		return contents{}, err
 	case len(names) == 0:
-		return Label{}, noBackup(archive)
+		return contents{}, noBackup(archive)
 	case !slices.Contains(names, name):
-		return Label{}, fmt.Errorf("it has no backup %q of %s, but only %s", name, archive, strings.Join(names, ", "))
+		return contents{}, fmt.Errorf("it has no backup %q of %s, but only %s", name, archive, strings.Join(names, ", "))
 	}
 	c, err := v.load(ctx, contentsPath(archive, name))
-	if err = cmp.Or(err, c.isOf(archive)); err != nil {
+	return c, cmp.Or(err, c.isOf(archive))
+}
+
+// Restore is that function for one of a vault's backups.
+func (v Vault) Restore(ctx context.Context, data vfs.FS, archive, name string, shelves Shelves) (Label, error) {
+	c, err := v.named(ctx, archive, name)
+	if err != nil {
 		return c.Label, err
 	}
+	delete(c.Files, papersFile)
 	for _, file := range slices.Sorted(maps.Keys(c.Files)) {
 		if err := v.fetch(ctx, data, file, c.Files[file]); err != nil {
 			return c.Label, err

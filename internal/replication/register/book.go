@@ -72,6 +72,12 @@ func Inspect(mark entry.Mark) (open bool, closedAt uint64) {
 	return err == nil && len(n.terms.Setups) > 0, 0
 }
 
+// Promised returns the last epoch that a log with this mark has followed or promised.
+func Promised(mark entry.Mark) uint64 {
+	n, _ := parseNote(mark.Note) // one that cannot be read promises nothing
+	return max(n.claim.Epoch, mark.Epoch)
+}
+
 // Foreign reports whether a log with this mark has an open register from under another key or charter. Its witnesses cannot be
 // asked any more, so only the second machine knows whether that has taken writes.
 func (a *Archive) Foreign(mark entry.Mark) bool {

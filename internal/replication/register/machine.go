@@ -74,7 +74,7 @@ type Mandate struct {
 	Holder uint64
 	// SawEnd says that the process which last ran in this folder is known to have ended.
 	SawEnd bool
-	// GivesUp, unless it is zero, says that the operator has accepted a loss, and is the last epoch that can have begun by then.
+	// GivesUp, unless it is zero, says that the operator has accepted a loss, and is the last epoch that the machine knew of by then.
 	// GivenUp is the last entry that the machine had reported as lacking by then. No later one may be lost.
 	GivesUp uint64
 	GivenUp Point

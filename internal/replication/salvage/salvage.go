@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
@@ -34,7 +34,7 @@ func AcceptLoss(home, data vfs.FS, shelves shelf.Access, entropy io.Reader) (dam
 		if err := cmp.Or(store.NoteGoingBack(vfs.Sub(data, datadir.StoreDir)), mirror.AcceptLoss(data, entropy)); err != nil {
 			return err
 		}
-		return witness.AcceptLoss(home, loses || len(broken) > 0, time.Now())
+		return witness.AcceptLoss(home, loses || len(broken) > 0, Promised(data))
 	}
 	inStore, err := store.Salvage(vfs.Sub(data, datadir.StoreDir), shelves, announce)
 	if err == nil && len(inStore) == 0 {
@@ -46,4 +46,10 @@ func AcceptLoss(home, data vfs.FS, shelves shelf.Access, entropy io.Reader) (dam
 		}
 	}
 	return append(inStore, damage...), err
+}
+
+// Promised returns the last epoch of a register that a data folder knows of, or 0.
+func Promised(data vfs.FS) uint64 {
+	mark, _ := store.LastMark(vfs.Sub(data, datadir.StoreDir)) // a damaged log names none, and the node then asks again
+	return register.Promised(mark)
 }

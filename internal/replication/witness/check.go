@@ -25,8 +25,7 @@ const (
 // claimIncarnation starts the check afresh under a new incarnation.
 func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.incarnation = incarnation
-	nonce := newNonce(w.cfg.Rand.Uint64(), incarnation, w.ownStartTick(now))
-	w.signClaim(now, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: nonce, Before: w.cfg.machineField()})
+	w.signClaim(now, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: w.cfg.Rand.Uint64(), Before: w.cfg.machineField()})
 	w.panel.forgetEchoes()
 	w.recheck(now)
 }
@@ -52,7 +51,7 @@ func (w *Witness) expect(p position) {
 	case p.nonce != inRegister && w.pairer.registerHas(p), w.pairer.hadBeforeCharter(p):
 	case w.pairer.closedAt(p, w.incarnation):
 		w.pairer.noteClosedTwice()
-	case w.waives(p.incarnation):
+	case w.givesUp(p):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
 	case p.nonce == inRegister && w.pairer.registerHas(position{}):
 		w.pairer.expect(p.seq)
@@ -98,7 +97,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 
 // check ends the check of the disk if it can, and otherwise asks those that it lacks.
 func (w *Witness) check(now clock.Instant) {
-	w.vouched = w.pollVouch(now) || w.vouched
+	w.vouched = (w.pollVouch(now) || w.vouched) && !w.evidence.rosterWentBack()
 	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() && !w.pairer.paired() {
 		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
 	}

@@ -38,15 +38,19 @@ func (w *Witness) vet(m *message) bool {
 // hearEcho compares the stamps that a member holds with the node's own state. It acts on them even after the check has
 // passed, since a slow witness may be the only one that knows of a write.
 func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
-	if w.phase > checked {
+	if w.phase == fenced {
 		return
 	}
 	if !w.vet(m) {
 		w.counts.forged.Add(1)
 		return
 	}
-	w.widenAcceptance(now, m)
 	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
+	if w.phase == lost { // the first witness to answer may not have heard of the last write, and accept-loss gives up only what is noted
+		w.incarnation = max(w.incarnation, rival.Major)
+		w.expect(at)
+		return
+	}
 	if w.endsResume(rival) {
 		w.resumer.giveUp()
 	}

@@ -79,6 +79,10 @@ func (ev *evidence) note(n *notes, phase phase) {
 	ev.noteRemovals(n, phase)
 }
 
+// doubtOfRoster is the one doubt that no word of the operator ends. The node would answer and write as an alliance of one.
+const doubtOfRoster = "its data names members that its roster has never had, as when an old roster.pem was put back. " +
+	"Start another member, or copy in the steward's current roster.pem and restart"
+
 // doubts says why the witnesses' silence does not show the disk to be current, or returns "". Waived says that accept-loss covers
 // the last process that the witnesses know of.
 func (ev *evidence) doubts(waived bool) string {
@@ -88,10 +92,13 @@ func (ev *evidence) doubts(waived bool) string {
 			"so first have that alliance remove it, or see that none of its members still runs under that charter"
 	case ev.mayHaveLeftCharter():
 		return "this folder has never run here, and other members have come from an earlier charter. If this node had records under that, restore them first"
-	case waived: // accept-loss says nothing of the old alliance
+	case ev.rosterWentBack():
+		return doubtOfRoster
+	case waived: // accept-loss says nothing of the old alliance, or of the roster
 		return ""
 	case ev.copied && !ev.vetted && !ev.writesKnownElsewhere():
-		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"
+		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of. " +
+			"If members may have joined since, first copy in the steward's current roster.pem and restart"
 	case ev.roamed():
 		return "it last ran under an earlier release and the pledge anything, whose writes its witnesses may not have heard of"
 	case ev.forgotNewest && !ev.pledges.pledgesManifest(ev.pledges.newest):
@@ -106,8 +113,6 @@ func (ev *evidence) doubts(waived bool) string {
 		return "the stewards were changed while it was not answering, which may have dropped steps that gave it other witnesses"
 	case ev.missedReset():
 		return "its witnesses were reset while it was not answering, and the new ones have not heard of its writes"
-	case !ev.vetted && ev.rosterWentBack():
-		return "its data names members that its roster has never had, as when the file `roster` was lost. Start another member, or copy in the steward's current roster.pem and restart"
 	case !ev.vetted && ev.missedRemoval():
 		return "nobody knows of a witness of this node, and a member that was removed meanwhile may have been the only one"
 	}
@@ -158,7 +163,7 @@ func (ev *evidence) mayBeWrongNamesake() bool {
 // rosterWentBack reports whether the data has had other members, and no change of stewards since explains that the roster has none.
 // In a larger one the members show a later roster.
 func (ev *evidence) rosterWentBack() bool {
-	if len(ev.member.roster.Members) > 1 || ev.pledges.stewardsUnsettled() {
+	if ev.vetted || len(ev.member.roster.Members) > 1 || ev.pledges.stewardsUnsettled() {
 		return false
 	}
 	return ev.strays || !ev.pledges.jointly(func(witnesses []wire.NodeID) bool {

@@ -57,7 +57,7 @@ func TestANewCharterNeedsVouchWithoutDataOrNotes(t *testing.T) {
 		n := net.recharter(nil)
 		n.data = vfs.NewMem()
 		if must(t, n.home.Remove(notesFile)); wrote { // release 0.4.0 noted no alliance
-			must(t, AcceptLoss(n.home, false, time.UnixMicro(net.now.Wall)))
+			must(t, AcceptLoss(n.home, false, 0))
 		}
 		n.wantsVouch("an earlier charter")
 	}

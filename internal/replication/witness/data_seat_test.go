@@ -151,7 +151,7 @@ func TestDataOfAnotherKeyNeedsAcceptLoss(t *testing.T) {
 				t.Fatalf("%s: %+v", name, n.Status())
 			}
 		}
-		must(t, AcceptLoss(n.home, false, time.UnixMicro(net.now.Wall)))
+		must(t, AcceptLoss(n.home, false, 0))
 		for range 2 {
 			n.open()
 			if net.run(2 * time.Second); !n.Status().Writes || n.Holds(incarnation, 1) && n.Status().Incarnation != incarnation {
@@ -213,7 +213,7 @@ func TestANewCharterNeedsVouchEvenWithEmptiedData(t *testing.T) {
 		n.open()
 	}
 	net.run(time.Second)
-	must(t, AcceptLoss(wrote.home, false, time.UnixMicro(net.now.Wall)))
+	must(t, AcceptLoss(wrote.home, false, 0))
 	for _, n := range net.nodes {
 		n.wantsVouch("another charter")
 	}

@@ -5,32 +5,29 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"time"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/replication/register"
 )
 
 // acceptFile is the request that accept-loss leaves beside the mark. Its first line is the Birth of acceptAnchor, an empty
 // file that goes when the request does, so that a copy shows. Its second has the fields of an acceptance, as "true 7884000",
-// its third the tick, and its fourth the rest, as "7884001 12 false false".
+// its third a 0, where 0.6.0 has the time, and its fourth the rest, as "7884001 12 false false 7883990".
 const acceptFile, acceptAnchor = "accept-loss", "accept-loss.0"
 
-// acceptance is the operator's word that the node may go on from whatever its disk holds.
+// acceptance is the operator's word that the node may go on from whatever its disk holds. It names what the folder knew when it was
+// given, and no clock has a part in that. The request may be taken up much later, after another folder has taken writes.
 type acceptance struct {
 	accepting bool
 	gaps      bool // records are missing from before the disk's last write too, so no earlier write counts as held
-	// upTo is the last incarnation whose writes are given up, and which is known to have ended. A snapshot of the folder
-	// can bring the request back long after it was given, and the operator has said nothing of what came later.
-	// It is 0 for a request that was copied, or made by an earlier release.
+	// upTo is the last incarnation or epoch that the folder knew of. The operator says that those processes have ended.
+	// It is 0 for a request that was copied, or made by an earlier release, and at least 1 for any other.
 	upTo uint64
-	// tick is the clock's when the request was made, or 0 with upTo. Quick restarts take incarnations ahead of the clock, and a
-	// folder that has lost its mark cannot know how far. So upTo grows to cover each process that turns out to have started by then.
-	tick uint64
-	// entries is the last entry of a register that is given up: the last that the node had acknowledged, or had reported as
-	// lacking. The mirror may go on acknowledging others after the request, and no clock can say which those are.
+	// entries is the last write that is given up: the last that the node had acknowledged, or had reported as lacking.
 	entries register.Point
+	// ranHere is the last process that passed its check in this very folder, or 0. The command has seen that it has ended,
+	// so all of its writes are given up, also those that the mark lost in a crash.
+	ranHere uint64
 	// withoutMirror also gives up the writes of a mirror that nobody can report: under another key or charter, or with witnesses that are gone.
 	withoutMirror bool
 	// allEnded also waives the home leases of those processes.
@@ -68,63 +65,40 @@ func (a acceptance) unreported() register.Point {
 	return a.outrunBy(register.Point{Epoch: a.entries.Epoch, Seq: a.entries.Seq + 1})
 }
 
-// A process's nonce tells at which tick it started: the top leadBits say how far its incarnation is ahead of that. They
-// count only if the next tagBits are leadTag, since an earlier release draws all of a nonce at random.
-const (
-	leadBits, tagBits = 20, 12
-	leadTag           = 0xa7d
-	randomBits        = 64 - leadBits - tagBits
-)
-
-// newNonce returns the nonce of a process that started at a tick. One that is not ahead keeps all its random bits.
-func newNonce(random, incarnation, tick uint64) uint64 {
-	if incarnation <= tick && startTick(incarnation, random) == incarnation {
-		return random
-	}
-	lead := min(incarnation-min(tick, incarnation), 1<<leadBits-1)
-	return (lead<<tagBits|leadTag)<<randomBits | random%(1<<randomBits)
-}
-
-// startTick returns the tick at which a process started, or a later one.
-func startTick(incarnation, nonce uint64) uint64 {
-	if (nonce>>randomBits)%(1<<tagBits) != leadTag {
-		return incarnation
-	}
-	return incarnation - min(nonce>>(randomBits+tagBits), incarnation)
-}
-
-// ownStartTick returns this process's start tick. Whatever the clock says, it is after that of any request which the
-// process or a forerunner has taken up.
-func (w *Witness) ownStartTick(now clock.Instant) uint64 {
-	tick := max(register.TickAt(now.Wall), w.tick+1, startTick(w.mark.written.incarnation, w.mark.written.nonce))
-	if l := w.state.Lineage; len(l) > 0 {
-		tick = max(tick, startTick(l[len(l)-1].Incarnation, l[len(l)-1].Nonce))
-	}
-	return tick
-}
-
-// widenAcceptance has the request cover the processes of an echo that started before it was made. The echo has passed vet.
-func (w *Witness) widenAcceptance(now clock.Instant, m *message) {
-	for _, slot := range []int{claim, progress} {
-		if s := m.stamps[slot]; w.waives(0) && s.Major > w.upTo && w.isNews(slot, s) && startTick(s.Major, s.Tag) <= w.tick {
-			if w.upTo = s.Major; w.allEnded {
-				w.Home.forgive(w.upTo)
-			}
-			if w.incarnation <= w.upTo {
-				w.claimIncarnation(now, w.upTo+1)
-			}
-		}
-	}
-}
-
-// waives reports whether the operator has given up whatever a process with this incarnation did.
+// waives reports whether the operator has said that the process with this incarnation has ended, and that the node may go on without it.
 func (a acceptance) waives(incarnation uint64) bool {
 	return a.accepting && a.upTo > 0 && incarnation <= a.upTo
 }
 
-// AcceptLoss has the next start of a stopped node go on from whatever its disk holds. It covers every process that the
-// mark knows of, or that can have started by now. See acceptance for gaps.
-func AcceptLoss(home vfs.FS, gaps bool, now time.Time) error {
+// givesUp reports whether the request names the write at p, or a later one.
+func (a acceptance) givesUp(p position) bool {
+	return a.waives(0) && (p.incarnation <= a.ranHere || !p.point().After(a.entries))
+}
+
+func (p position) point() register.Point { return register.Point{Epoch: p.incarnation, Seq: p.seq} }
+
+// countLoss completes the account of a request that takes effect on a disk which has reached seq.
+func (w *Witness) countLoss(seq uint64) {
+	w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, seq, w.gaps
+	lacks, log := w.notes.Lacks, w.cfg.Store
+	if lacks.After(w.entries) {
+		return
+	}
+	if w.entries.After(lacks) && w.pairer.logged.Closed {
+		lacks = w.entries
+	}
+	if lacks == (register.Point{}) || lacks.Seq <= seq && log.RunOf(lacks.Seq).Epoch == lacks.Epoch {
+		return
+	}
+	w.loss.Acknowledged = max(w.loss.Acknowledged, lacks.Seq)
+	for w.loss.Held > 0 && log.RunOf(w.loss.Held).Epoch > lacks.Epoch { // the entries that closed the register have taken the numbers of lost ones
+		w.loss.Held = log.RunOf(w.loss.Held).First - 1
+	}
+}
+
+// AcceptLoss has the next start of a stopped node go on from whatever its disk holds. It gives up the writes that the folder knows
+// of. Promised is the last epoch that the data knows of, if it has a register. See acceptance for gaps.
+func AcceptLoss(home vfs.FS, gaps bool, promised uint64) error {
 	earlier, err := readAcceptance(home)
 	if err != nil {
 		return err
@@ -133,19 +107,27 @@ func AcceptLoss(home vfs.FS, gaps bool, now time.Time) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	tick := register.TickAt(now.UnixMicro())
-	upTo := max(v.incarnation, v.written.incarnation, v.missing.incarnation, tick)
 	n, err := readNotes(home)
 	if err != nil {
 		return err
 	}
-	a := acceptance{gaps: gaps || earlier.gaps, upTo: upTo, tick: tick, entries: n.Lacks}
+	a := acceptance{gaps: gaps || earlier.gaps, entries: n.Lacks}
 	for _, p := range []position{v.written, v.missing} {
-		if own := (register.Point{Epoch: p.incarnation, Seq: p.seq}); own.After(a.entries) {
-			a.entries = own
+		if p.point().After(a.entries) {
+			a.entries = p.point()
 		}
 	}
+	if findAnchor(home, v.anchor) >= 0 {
+		a.ranHere = v.passed
+	}
+	a.upTo = max(1, v.incarnation, a.entries.Epoch, promised)
 	return a.leaveIn(home)
+}
+
+// GivenUp returns the sequence of the last write that a pending request gives up, or 0 if it names none.
+func GivenUp(home vfs.FS) (uint64, error) {
+	a, err := readAcceptance(home)
+	return a.entries.Seq, err
 }
 
 // AcceptLossOfMirror widens the request that AcceptLoss has just made. See acceptance.
@@ -171,8 +153,8 @@ func (a acceptance) leaveIn(home vfs.FS) error {
 	if err := makeEmpty(home, acceptAnchor); err != nil {
 		return err
 	}
-	return vfs.WriteFile(home, acceptFile, fmt.Appendf(nil, "%s\n%t %d\n%d\n%d %d %t %t\n",
-		home.Stat(acceptAnchor).Birth(), a.gaps, a.upTo, a.tick, a.entries.Epoch, a.entries.Seq, a.withoutMirror, a.allEnded))
+	return vfs.WriteFile(home, acceptFile, fmt.Appendf(nil, "%s\n%t %d\n0\n%d %d %t %t %d\n",
+		home.Stat(acceptAnchor).Birth(), a.gaps, a.upTo, a.entries.Epoch, a.entries.Seq, a.withoutMirror, a.allEnded, a.ranHere))
 }
 
 func readAcceptance(home vfs.FS) (acceptance, error) {
@@ -182,7 +164,7 @@ func readAcceptance(home vfs.FS) (acceptance, error) {
 	}
 	a := acceptance{accepting: err == nil}
 	birth, text, _ := strings.Cut(string(content), "\n")
-	if fields, _ := fmt.Sscan(text, &a.gaps, &a.upTo, &a.tick, &a.entries.Epoch, &a.entries.Seq, &a.withoutMirror, &a.allEnded); fields < 2 {
+	if fields, _ := fmt.Sscan(text, &a.gaps, &a.upTo, new(uint64), &a.entries.Epoch, &a.entries.Seq, &a.withoutMirror, &a.allEnded, &a.ranHere); fields < 2 {
 		a.gaps = true // which is safe to assume
 	}
 	if birth == "" || birth != home.Stat(acceptAnchor).Birth() {

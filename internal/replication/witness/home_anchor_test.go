@@ -115,7 +115,7 @@ func TestOnlyTheRequestThatAcceptLossMadeCounts(t *testing.T) {
 			must(t, err)
 			return a.waives(0)
 		}
-		must(t, AcceptLoss(open(dir), false, time.Now()))
+		must(t, AcceptLoss(open(dir), false, 0))
 		if copyFiles(t, saved, dir, true); !counts(dir) || counts(saved) {
 			t.Errorf("%s, the request counts: %v, and its copy: %v", kind, counts(dir), counts(saved))
 		}

@@ -35,7 +35,7 @@ func TestANodeThatWasFoundBehindItsMirrorWaitsWithoutIt(t *testing.T) {
 			t.Fatalf("%+v", n.Status())
 		}
 	}
-	must(t, AcceptLoss(n.home, false, time.UnixMicro(net.now.Wall)))
+	must(t, AcceptLoss(n.home, false, 0))
 	for _, lost := range []uint64{4, 0} {
 		n.open()
 		if net.run(3 * time.Second); !n.Status().Writes || n.Status().Loss.Writes() != lost {

@@ -14,7 +14,7 @@ import (
 // Commit 3125d45 kept its own Birth and that of the mark in the first two.
 const originalFile = "original"
 
-// Origin is what a folder's files say of its past. One that has never run is taken at its word.
+// Origin is what a folder's files say of its past. One that has never run is taken at its word, unless NoteRestore has marked it.
 type Origin struct {
 	copied     bool   // the folder or its mark is not the one that the node last ran in; see anchor
 	ranAt      string // its address in the roster then
@@ -47,6 +47,23 @@ func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 		o.copied = v.passed != 0 || v.written != position{} || v.keyed == 0
 	}
 	return o, nil
+}
+
+// NoteRestore is for a node's folder that is about to get a backup which ends at write seq. A mark that has followed the node's
+// writes shows what the backup lacks. Any other shows nothing, so the folder counts as a copy until it has passed a check.
+func NoteRestore(home vfs.FS, seq uint64) error {
+	v, err := readMark(home)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if v.written != (position{}) || v.passed != 0 && seq == 0 {
+		return nil
+	}
+	m, err := openMark(home, true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.update(func(v *markValues) { v.anchor = lostAnchor }), m.sync(), m.file.close())
 }
 
 // LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has

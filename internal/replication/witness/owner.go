@@ -49,7 +49,10 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.evidence.weighData(&w.mark.markValues, w.wards.strays)
 	used := w.mark.incarnation
 	if len(saved) > 0 {
-		used = max(used, saved[len(saved)-1].Incarnation)
+		last := saved[len(saved)-1].Incarnation
+		if used = max(used, last); w.waives(0) { // the data knew of that process, even if the mark is new
+			w.upTo = max(w.upTo, last)
+		}
 	}
 	if w.pairer.hadBeforeCharter(w.mark.written) {
 		used = max(used, w.mark.written.incarnation)

@@ -12,8 +12,10 @@ import (
 // is found out. A folder from before that era may have them all, or fetch them. So until its first write the era is reported by
 // a closing position, which names the register's final entry.
 
+// closingBits is how much of its nonce a closing position takes from that entry.
+const closingBits = 32
+
 // closing returns p with the lower half of its nonce taken from the register's entry at its sequence, if the log has one there.
-// The upper half stays for startTick.
 func (p position) closing(log *store.Store) (_ position, ok bool) {
 	run := log.RunOf(p.seq)
 	if run.Epoch == 0 || p.seq > log.Last() {
@@ -24,7 +26,7 @@ func (p position) closing(log *store.Store) (_ position, ok bool) {
 		name = binary.BigEndian.AppendUint64(name, field)
 	}
 	sum := sha256.Sum256(name)
-	p.nonce = p.nonce>>randomBits<<randomBits | uint64(binary.BigEndian.Uint32(sum[:]))
+	p.nonce = p.nonce>>closingBits<<closingBits | uint64(binary.BigEndian.Uint32(sum[:]))
 	return p, true
 }
 
@@ -42,7 +44,7 @@ func (l lineage) explainsWith(log *store.Store, p position, seq uint64) bool {
 // mayClose reports whether p has all that the lineage alone can tell of a closing position, on a disk that has reached seq.
 func (l lineage) mayClose(p position, seq uint64) bool {
 	e, end, ok := l.find(p.incarnation, seq)
-	return ok && e.Loss && e.Nonce>>randomBits == p.nonce>>randomBits && p.seq == e.Start && p.seq <= end
+	return ok && e.Loss && e.Nonce>>closingBits == p.nonce>>closingBits && p.seq == e.Start && p.seq <= end
 }
 
 func (w *Witness) explains(p position) bool {

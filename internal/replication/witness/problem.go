@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"encoding/base64"
 	"fmt"
 	"strings"
 
@@ -22,7 +23,7 @@ func (w *Witness) describe(state register.State) string {
 	case register.Removed:
 		return roster.ErrRemoved.Error()
 	case register.Lost:
-		return w.describeLoss()
+		return w.describeLoss() + w.unnamedMirror()
 	case register.Fenced:
 		return "a newer process is running with this node's key, so this one has stopped answering. Keep one of the two, and restart it"
 	case register.Rivalled:
@@ -48,7 +49,11 @@ func (w *Witness) describe(state register.State) string {
 				keep = "To keep them, stop the node, move its `data` away, and start it with the mirror in its settings. "
 			}
 			return "recovering: the data folder is an older copy, and the mirror has writes that the earlier `tidewater accept-loss` does not cover. " + keep +
-				"Only if the mirror's copy is lost too, stop the node and run that command again: later records then stay lost, and records deleted since come back"
+				"Only if the mirror's copy is lost too, stop the node and run that command again: later records then stay lost, and records deleted since come back" + w.unnamedMirror()
+		}
+		if unnamed := w.unnamedMirror(); unnamed != "" {
+			return "recovering: the data folder is an older copy" + unnamed + ". Only if the mirror's copy is lost too, stop the node and restore a newer one, " +
+				"or run `tidewater accept-loss`: later records then stay lost, and records deleted since come back"
 		}
 		return "recovering: the data folder is an older copy, and catches up by itself once the mirror is connected. " +
 			"If the mirror's copy is lost too, stop the node and restore a newer one, or run `tidewater accept-loss` to go on with what is there: " +
@@ -67,6 +72,16 @@ func (w *Witness) describe(state register.State) string {
 	default:
 		return ""
 	}
+}
+
+// unnamedMirror returns the way to lose nothing, for a node whose settings may be from before it had its mirror. Otherwise it returns "".
+func (w *Witness) unnamedMirror() string {
+	mirror := w.member.self().Mirror()
+	if w.cfg.Mirror != nil || mirror.Key == nil {
+		return ""
+	}
+	return fmt.Sprintf(". The roster gives this archive a mirror, but its settings name none: to lose nothing, first run `tidewater mirror use %s --dir NODE_DIR`",
+		base64.StdEncoding.EncodeToString(mirror.Key))
 }
 
 func (w *Witness) describeJoining() string {
@@ -110,6 +125,9 @@ func (w *Witness) describeWait() string {
 		vouch += ", and that its mirror has taken no write without it and will take none"
 	}
 	vouch += ", run `tidewater vouch --dir NODE_DIR`"
+	if w.evidence.copied && w.evidence.neverRan() && len(w.member.roster.Members) == 1 { // a backup in a new folder
+		vouch += ". If later writes are lost for good, stop the node and run `tidewater accept-loss`: records deleted since then come back"
+	}
 	remedy := ". If they are gone for good, a steward can remove them or reset this node's witnesses"
 	if w.phase == checking {
 		remedy = vouch + ". If members are gone for good, a steward can remove them or reset this node's witnesses"
@@ -120,6 +138,8 @@ func (w *Witness) describeWait() string {
 	switch checks := w.phase == checking; {
 	case checks && len(w.member.roster.Members) == 1 && w.unproven() == "":
 		return "starting: waiting a moment for members that this node's folder may not know of"
+	case checks && w.evidence.rosterWentBack():
+		return "recovering: this node's roster is out of date, since " + doubtOfRoster
 	case checks && (short == 0 || w.evidence.leftCharter) && w.unproven() != "":
 		return "recovering: nobody can confirm that this node's disk is current, since " + w.unproven() + vouch
 	case checks && w.panel.canvassing():

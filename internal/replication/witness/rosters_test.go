@@ -35,8 +35,13 @@ func TestAFounderThatLosesItsRosterDoesNotRunAlone(t *testing.T) {
 		must(t, vfs.WriteFile(founder.home, roster.FileName, alone.Seed))
 		must(t, founder.Close())
 		net.alliance, net.nodes = &alone, net.nodes[:1]
-		for range 2 {
-			founder.open()
+		for _, word := range []string{"", "", "vouch", "accept-loss"} { // which say nothing of the roster
+			if word == "accept-loss" {
+				must(t, AcceptLoss(founder.home, false, 0))
+			}
+			if founder.open(); word == "vouch" {
+				must(t, Vouch(founder.home))
+			}
 			net.run(15 * time.Second)
 			if s := founder.Status(); s.Answers != takeover || s.Writes != takeover || !takeover && !strings.Contains(s.Problem, "never had") {
 				t.Fatalf("takeover %v: %+v", takeover, s)

@@ -285,7 +285,7 @@ func TestLossWithGapsHoldsNoEarlierWrite(t *testing.T) {
 		n := net.nodes[0]
 		n.insist("first", 0, 0)
 		incarnation := n.Status().Incarnation
-		must(t, AcceptLoss(n.home, gaps, time.UnixMicro(net.now.Wall)))
+		must(t, AcceptLoss(n.home, gaps, 0))
 		n.open()
 		if net.run(time.Second); !n.Status().Writes || n.Holds(incarnation, 1) == gaps {
 			t.Errorf("gaps %v: status %+v, holds the write %v", gaps, n.Status(), n.Holds(incarnation, 1))
@@ -444,7 +444,7 @@ func TestAPledgeFromAResetThatWasDroppedIsTakenUp(t *testing.T) {
 	n.signHeader(net.now)
 	net.run(2 * time.Second)
 	n.data = old
-	must(t, AcceptLoss(n.home, false, time.UnixMicro(net.now.Wall)))
+	must(t, AcceptLoss(n.home, false, 0))
 	n.open()
 	if net.run(3 * time.Second); !n.Status().Writes || n.state.Own.p.Number <= pledge.First(6) {
 		t.Errorf("with pledge %d it is %+v", n.state.Own.p.Number, n.Status())

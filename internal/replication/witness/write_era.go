@@ -27,7 +27,7 @@ func (w *Witness) begin(now clock.Instant) {
 	afterClosing := w.pairer.beginEra()
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || afterClosing}
 	if w.accepting {
-		w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, e.Start, w.gaps
+		w.countLoss(e.Start)
 	}
 	if w.accepting && (w.gaps || w.inherited()) {
 		s.Lineage = nil

@@ -113,7 +113,7 @@ func TestForwardingUndoesNothingOnShoreAndStopsAfterARestore(t *testing.T) {
 	clustertest.MustRun(t, forwardArgs(boat, shore.URL, shore, "--from", "now")...)
 	clustertest.WriteSites(t, aboard, clustertest.Sites("core", 5, 1, ""))
 	clustertest.MustRun(t, forwardArgs(boat, shore.URL, shore)...)
-	want["reef"], want["core"] = 0, 1
+	want["reef"], want["core"] = 1, 1
 	holds(want)
 }
 

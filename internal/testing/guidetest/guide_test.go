@@ -21,13 +21,23 @@ import (
 // Pairs of old and new text spell out the defaults, which name a port.
 func runGuide(t *testing.T, page string, defaults ...string) (dir, printed string) {
 	t.Helper()
+	return runScript(t, strings.NewReplacer(defaults...).Replace(strings.Join(commandsOf(t, page, ""), "")))
+}
+
+// commandsOf returns the blocks of commands of a page of the docs, from a heading on.
+func commandsOf(t *testing.T, page, heading string) (blocks []string) {
+	t.Helper()
 	guide, err := os.ReadFile("../../../docs/" + page)
 	clustertest.Check(t, err)
-	var script string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
-		script += string(block[1])
+	_, text, _ := strings.Cut(string(guide), heading)
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
+		blocks = append(blocks, block[1])
 	}
-	script = strings.NewReplacer(defaults...).Replace(script)
+	return blocks
+}
+
+func runScript(t *testing.T, script string) (dir, printed string) {
+	t.Helper()
 	script = regexp.MustCompile(`tidewater (search|count)\b`).ReplaceAllString(script, "$0 "+clustertest.PatientFlag)
 	programs := filepath.Dir(clustertest.Binary(t)) // before the guide's time runs
 	ports, err := cluster.ReservePorts(10, 0)

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/salvage"
 	"tidewater/internal/replication/witness"
 )
 
@@ -111,7 +112,7 @@ func (n *Node) Restore(d Disk, whole bool) {
 func (n *Node) AcceptLoss() {
 	n.Kill()
 	n.world.logf("the operator of %s accepts a loss", n.Archive)
-	if err := witness.AcceptLoss(n.disk.home, false, time.UnixMicro(epoch).Add(n.world.now+n.Skew)); err != nil {
+	if err := witness.AcceptLoss(n.disk.home, false, salvage.Promised(n.disk.data)); err != nil {
 		panic(err)
 	}
 	n.disk.accepting, n.acceptedAt, n.notedAt = true, n.world.now, n.world.now

@@ -91,3 +91,16 @@ func TestKnownSecondAcceptLossThatSplitsThePair(t *testing.T) {
 	}
 	t.Log("fails as expected")
 }
+
+func TestTheLossOfAPairIsCounted(t *testing.T) {
+	t.Parallel()
+	s := tell(t, backedUp+"write n0 id=d text=erosion; advance by=15s; wipe m0; rollback n0 machine; start m0")
+	n := s.Nodes[0]
+	for seed := range byte(2) { // the first has the node report what it lacks
+		startAfterAcceptLoss(t, n, seed)
+		s.Advance(time.Minute)
+	}
+	if status := n.process.Witness.Status(); !status.Answers || status.Loss.Writes() != 2 || s.Err() != nil {
+		t.Fatalf("after two writes were lost: %+v, %v", status, s.Err())
+	}
+}

@@ -32,7 +32,7 @@ func (m *machine) deal(ctx context.Context, step string) error {
 	if err := m.measure(ctx, step, m.layOut); err != nil {
 		return err
 	}
-	return m.unpack(ctx, m.layout())
+	return m.unpack(m.layout())
 }
 
 // layout returns what was dealt.
@@ -88,7 +88,7 @@ func moveTo(disk, dir string) error {
 }
 
 // unpack writes this machine's folders, unless it has them.
-func (m *machine) unpack(ctx context.Context, l *layout) error {
+func (m *machine) unpack(l *layout) error {
 	done := filepath.Join(m.Dir, "bench", "unpacked")
 	if _, err := os.Stat(done); err == nil {
 		return nil
@@ -124,7 +124,7 @@ func (m *machine) unpack(ctx context.Context, l *layout) error {
 		}
 		// A machine that replaces one lost before any trial has its archives begin again, but for those that a mirror refills.
 		if m.marks.latest("load", begins) != nil && m.trials(begins) == nil && node.MirrorDir == "" {
-			m.note(m.tidewater(ctx, "accept-loss", "--dir", filepath.Join(m.Dir, node.Dir)))
+			m.note(write(filepath.Join(node.Dir, emptiedFile), nil))
 		}
 	}
 	return os.WriteFile(done, nil, 0o600)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -83,8 +84,26 @@ func (m *machine) start(ctx context.Context, wait time.Duration) error {
 	if len(m.processes.Load().dirs) == 0 {
 		return nil
 	}
-	return m.tidewater(ctx, "cluster", "up", "--dir", m.Dir, "--host", m.Host, "--wait", wait.String())
+	up := func() error {
+		return m.tidewater(ctx, "cluster", "up", "--dir", m.Dir, "--host", m.Host, "--wait", wait.String())
+	}
+	err := up()
+	emptied, _ := filepath.Glob(filepath.Join(m.Dir, "*", emptiedFile))
+	if err != nil && len(emptied) > 0 { // those nodes have now reported what they lack, which is all that accept-loss gives up
+		m.note(m.down(ctx))
+		for _, file := range emptied {
+			m.note(m.tidewater(ctx, "accept-loss", "--dir", filepath.Dir(file)))
+		}
+		err = up()
+	}
+	for i := 0; i < len(emptied) && err == nil; i++ {
+		err = os.Remove(emptied[i])
+	}
+	return err
 }
+
+// emptiedFile marks the folder of a node that is to begin again with no records.
+const emptiedFile = "emptied"
 
 func (m *machine) down(ctx context.Context) error {
 	return m.tidewater(ctx, "cluster", "down", "--dir", m.Dir)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"tidewater/internal/client"
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/tidebench/history"
 )
@@ -74,6 +75,9 @@ func (n *nemesis) prepareDiskFault(ctx context.Context, dice *rand.Rand, node cl
 		}
 		return n.whileDead(func() error {
 			if accept {
+				if whole {
+					n.unheard.Store(node.Dir, nil)
+				}
 				n.note(history.Fault{Kind: history.AcceptLoss}, node)
 				return errors.Join(command(ctx, "", n.Launcher.Binary, "accept-loss", "--dir", folder), os.RemoveAll(current))
 			}
@@ -81,4 +85,18 @@ func (n *nemesis) prepareDiskFault(ctx context.Context, dice *rand.Rand, node cl
 			return errors.Join(os.RemoveAll(live), os.Rename(current, live))
 		}, node)
 	}, nil
+}
+
+// acceptAgain repeats accept-loss for those of the unheard nodes that ask for it, since it gives up only what a node has reported.
+func (n *nemesis) acceptAgain(ctx context.Context) (asked bool, err error) {
+	for _, node := range n.Nodes {
+		_, unheard := n.unheard.Load(node.Dir)
+		if unheard && strings.Contains(fmt.Sprint((&client.Client{URL: node.URL}).Ready(ctx)), "accept-loss") {
+			asked, err = true, errors.Join(err, n.whileDead(func() error {
+				n.note(history.Fault{Kind: history.AcceptLoss}, node)
+				return command(ctx, "", n.Launcher.Binary, "accept-loss", "--dir", n.NodeDir(node))
+			}, node))
+		}
+	}
+	return asked, err
 }

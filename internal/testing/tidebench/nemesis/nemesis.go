@@ -45,6 +45,8 @@ type nemesis struct {
 	*cluster.Temporary
 	log *history.Log
 	Config
+	// unheard has the nodes that accepted a loss in an old folder, which may not have heard from its witnesses by then.
+	unheard sync.Map
 }
 
 // A fault does its harm, calls hold, and undoes the harm.
@@ -53,7 +55,7 @@ type fault func(hold func()) error
 // Run plays the rounds. A round copies disks, lets writes make the copies old, and then holds several faults at
 // once, each on nodes of its own. Every other round outlasts the lease.
 func Run(ctx context.Context, c *cluster.Temporary, config Config, log *history.Log) error {
-	n, dice := &nemesis{c, log, config}, rand.New(rand.NewPCG(config.Seed, 0))
+	n, dice := &nemesis{Temporary: c, log: log, Config: config}, rand.New(rand.NewPCG(config.Seed, 0))
 	if config.Partitions {
 		if err := requireIsolation(); err != nil {
 			return err
@@ -167,7 +169,16 @@ func (n *nemesis) holdAll(ctx context.Context, faults []fault, length time.Durat
 			return err
 		}
 	}
-	return n.Up(ctx, n.Launcher, append(n.Shelves(""), n.Nodes...), patience)
+	defer n.unheard.Clear()
+	all := append(n.Shelves(""), n.Nodes...)
+	err := n.Up(ctx, n.Launcher, all, patience)
+	if err == nil {
+		return nil
+	}
+	if asked, againErr := n.acceptAgain(ctx); !asked || againErr != nil {
+		return errors.Join(err, againErr)
+	}
+	return n.Up(ctx, n.Launcher, all, patience)
 }
 
 // note adds a fault to the history. Mirrors go by their folders' names, which no archive has.
