@@ -82,6 +82,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 		req.URL.User = nil
 		req.SetBasicAuth(user.Username(), password)
 	}
+	req.Header.Set("User-Agent", "Tidewater")
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}

@@ -55,6 +55,8 @@ type File struct {
 	worksheet *spreadsheet.Worksheet
 	// footprints are those of readFootprints.
 	footprints map[string]string
+	// superseded has the lines of a saved copy that are no rows.
+	superseded map[int]bool
 	// faults says, by line, why a photograph could not be read.
 	faults map[int]error
 	// survey reads the whole file once, the first time that a value has two readings.

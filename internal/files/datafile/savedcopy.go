@@ -35,15 +35,26 @@ type Owner struct {
 	Setting sources.Access
 }
 
-// readOwners returns those that a backup names, by id.
-func (im *File) readOwners() (map[string]Owner, error) {
-	owners, lines := map[string]Owner{}, bufio.NewScanner(im.text.reader())
-	for lines.Buffer(nil, int(im.text.size)+1); lines.Scan(); {
+// readSaved finds the Owners that a copy names, and the lines that later ones supersede. A record that is written again before its sync replaces it is saved again.
+func (im *File) readSaved() error {
+	im.Owners, im.superseded = map[string]Owner{}, map[int]bool{}
+	lineOf, lines := map[string]int{}, bufio.NewScanner(im.text.reader())
+	lines.Buffer(nil, int(im.text.size)+1)
+	for line := 1; lines.Scan(); line++ {
+		id := gjson.GetBytes(lines.Bytes(), "id").String()
+		if id == "" || !gjson.ValidBytes(lines.Bytes()) { // a crash may have cut the last
+			continue
+		}
+		if lineOf[id] > 0 {
+			im.superseded[lineOf[id]] = true
+			delete(im.Owners, id)
+		}
+		lineOf[id] = line
 		if name := gjson.GetBytes(lines.Bytes(), savedMember+".owner"); name.Exists() {
-			owners[gjson.GetBytes(lines.Bytes(), "id").String()] = Owner{name.Str, sources.SettingOf(lines.Bytes())}
+			im.Owners[id] = Owner{name.Str, sources.SettingOf(lines.Bytes())}
 		}
 	}
-	return owners, lines.Err()
+	return lines.Err()
 }
 
 // restore makes a feature of a record from a backup or an export, less its source, which the import adds.

@@ -56,13 +56,14 @@ type pass struct {
 	err       error
 	text      *bufio.Reader
 	worksheet *spreadsheet.Worksheet
+	skipped   map[int]bool // by line
 	claims    claims
 	rowsRead  int
 	scanning  func(bytes int64) // or nil
 }
 
 func (im *File) newPass() *pass {
-	p := &pass{file: bufio.NewReaderSize(im.text.reader(), int(min(chunkBytes, im.text.size))), worksheet: im.worksheet, scanning: im.Scanning()}
+	p := &pass{file: bufio.NewReaderSize(im.text.reader(), int(min(chunkBytes, im.text.size))), worksheet: im.worksheet, skipped: im.superseded, scanning: im.Scanning()}
 	text := transform.NewReader(p, unicode.BOMOverride(im.encoding.NewDecoder()))
 	p.text = bufio.NewReaderSize(text, int(min(headSize, utf8.UTFMax*im.text.size)))
 	return p
@@ -96,7 +97,7 @@ func (p *pass) rows(f format) iter.Seq[Row] {
 				r.Line, r.LastLine = p.worksheet.Row(r.Line), p.worksheet.Row(r.LastLine)
 				r.err = cmp.Or(r.err, p.worksheet.Fault(r.Line))
 			}
-			if p.err != nil || !yield(r) {
+			if p.err != nil || !p.skipped[r.Line] && !yield(r) {
 				return
 			}
 		}

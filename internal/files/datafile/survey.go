@@ -32,10 +32,10 @@ func (im *File) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if s.hasMember(savedMember) {
+		im.options.IDPrefix = "" // which its ids have already
 		im.Outline = im.outline(s)
-		im.Choices = []Choice{{"format", "records that a sync has saved, taken as they are"}}
-		im.Owners, err = im.readOwners()
-		return err
+		im.Choices = []Choice{{"format", "records that a sync has saved, each taken as it was last saved"}}
+		return im.readSaved()
 	}
 	if len(s.items) > 0 { // otherwise its rows will say what is wrong
 		if err := s.resolve(&im.options); err != nil {

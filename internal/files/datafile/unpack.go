@@ -41,6 +41,8 @@ func (im *File) unpack(ctx context.Context) error {
 		}
 	}
 	switch {
+	case im.startsWith(`{"` + savedMember + `"`): // the flags of its sync say nothing of this file
+		im.options.Sheet, im.encoding = "", encoding.Nop
 	case im.startsWith(zipMagic):
 		im.encoding = encoding.Nop
 		return im.replace(ctx, func(w io.Writer, r *io.SectionReader) (err error) {

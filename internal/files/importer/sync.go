@@ -72,6 +72,7 @@ func (d *LargeDelete) Error() string {
 // wait, since only a version of a record that was read while the file was still current is known to be out of date.
 func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 	var leaving []sources.Version
+	savedRows := p.saved.path() != "" // whose records may have been replaced, whatever the replies have said
 	if lacking := len(p.lacking); lacking == 0 {
 		report.Doubt = cmp.Or(p.rows.Roll.Doubt, p.rows.Summary.Part)
 	} else {
@@ -93,7 +94,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 			report.Doubt = cmp.Or(p.Changed(), p.rivalled())
 		}
 		if report.Doubt != nil {
-			if report.Spared = lacking; report.Replaced == 0 || p.load.Followed {
+			if report.Spared = lacking; !savedRows {
 				p.saved.discard()
 			}
 			return ctx.Err()

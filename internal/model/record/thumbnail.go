@@ -61,6 +61,12 @@ func Thumbnail(body []byte) []byte {
 	return nil
 }
 
+// HoldsPicture reports whether a stored body has the picture itself, which WithoutThumbnail takes out.
+func HoldsPicture(body []byte) bool {
+	href, held := heldThumbnail(body)
+	return held && href.Str != thumbnailData
+}
+
 // WithoutThumbnail returns a stored body that only says that it holds a picture, if it does. It never changes its argument.
 func WithoutThumbnail(body []byte) []byte {
 	if href, held := heldThumbnail(body); held {

@@ -23,7 +23,7 @@ const (
 	Unchanged                // an equal record has its source already
 	Foreign                  // an equal record keeps another source, or none
 	Barred                   // it would change a record that it may not
-	Kept                     // it would be Replaced, but the import wants to know first, or its Rival bars it
+	Kept                     // it would be Replaced or Adopted, but the import wants to know first, or its Rival bars it
 )
 
 // Intent is what an import asks for.
@@ -32,7 +32,7 @@ type Intent struct {
 	Replace bool
 	// Keep has it change nothing in a stored record but its source, and who may see it.
 	Keep bool
-	// KeepAll, with Keep, also spares a record whose own value would become laxer, or whose text would come from other columns.
+	// KeepAll, with Keep, also spares a record that would change its source, whose own value would become laxer, or whose text would come from other columns.
 	KeepAll bool
 	// Restores says that its rows are an export of their source, which had no records when the import began. Each has its own setting.
 	Restores bool
@@ -82,12 +82,19 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 		marks = append([]string{record.SourceProperty, record.TextProperty}, Marks...)
 	}
 	was, is := served(stored), served(rec.JSON)
-	onlyLinked := was.Get("assets").Raw == "{}" && assetsRepeatColumns(is) // as after an import that made no assets of them
-	isMark := func(name string) bool { return slices.Contains(marks, name) || !own && onlyLinked && name == "assets" }
-	switch equal := sameJSON(was, is, isMark); {
+	unlinked := is // as an import that made no assets of its columns stored it
+	if assets := is.Get("assets"); was.Get("assets").Raw == "{}" && assets.Exists() && assetsRepeatColumns(is) {
+		unlinked = gjson.Parse(is.Raw[:assets.Index] + "{}" + is.Raw[assets.Index+len(assets.Raw):])
+	}
+	isMark := func(name string) bool { return slices.Contains(marks, name) }
+	equal := own && sameJSON(was, is, isMark) || !own && sameJSON(was, unlinked, isMark)
+	adopts := equal && (intent.Replace || source == "" && !intent.Forward)
+	switch {
 	case equal && own:
 		return Unchanged
-	case equal && (intent.Replace || source == "" && !intent.Forward):
+	case !own && (adopts || intent.Replace) && intent.Keep && intent.KeepAll:
+		return Kept
+	case adopts:
 		return Adopted
 	case equal:
 		return Foreign
@@ -102,9 +109,9 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 		return !intent.KeepAll && a.Type == gjson.Number && b.Type == gjson.String && a.Raw == b.Str
 	}
 	isFree := func(name string) bool {
-		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty) || retyped(name) || onlyLinked && name == "assets"
+		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty) || retyped(name)
 	}
-	if !sameJSON(was, is, isFree) || intent.KeepAll && isLaxer(Own(rec.JSON), Own(stored)) ||
+	if !sameJSON(was, unlinked, isFree) || intent.KeepAll && isLaxer(Own(rec.JSON), Own(stored)) ||
 		intent.Rival != nil && isLaxer(SettingOf(rec.JSON), SettingOf(stored)) {
 		return Kept
 	}
@@ -127,7 +134,7 @@ func repeatsColumns(rec gjson.Result) bool {
 	for rest := properties.Get("description").String(); rest != ""; {
 		longest := 0
 		for name, value := range properties.ForEach {
-			if name.Str != "description" && strings.HasPrefix(rest+"\n\n", strings.TrimSpace(value.String())+"\n\n") {
+			if name.Str != "description" && name.Str != "title" && strings.HasPrefix(rest+"\n\n", strings.TrimSpace(value.String())+"\n\n") {
 				longest = max(longest, len(strings.TrimSpace(value.String())))
 			}
 		}
@@ -154,20 +161,27 @@ func Of(body []byte) string {
 	return gjson.GetBytes(body, "properties."+gjson.Escape(record.SourceProperty)).Str
 }
 
-// sameJSON ignores the order of members, how strings are escaped, and members with the ignored names.
-// Numbers must be spelled alike, since a float64 cannot tell long ones apart.
-func sameJSON(a, b gjson.Result, ignored func(name string) bool) bool {
+// sameJSON compares two records as sameValue does, but for the properties with the ignored names.
+func sameJSON(a, b gjson.Result, ignored func(property string) bool) bool {
+	as, bs := a.Map(), b.Map()
+	ps, qs := as["properties"].Map(), bs["properties"].Map()
+	delete(as, "properties")
+	delete(bs, "properties")
+	for _, properties := range []map[string]gjson.Result{ps, qs} {
+		maps.DeleteFunc(properties, func(name string, _ gjson.Result) bool { return ignored(name) })
+	}
+	return maps.EqualFunc(as, bs, sameValue) && maps.EqualFunc(ps, qs, sameValue)
+}
+
+// sameValue ignores the order of members, and how strings are escaped. Numbers must be spelled alike, since a float64 cannot tell long ones apart.
+func sameValue(a, b gjson.Result) bool {
 	switch {
 	case a.Raw == b.Raw:
 		return true
 	case a.IsObject() && b.IsObject():
-		as, bs := a.Map(), b.Map()
-		for _, members := range []map[string]gjson.Result{as, bs} {
-			maps.DeleteFunc(members, func(name string, _ gjson.Result) bool { return ignored != nil && ignored(name) })
-		}
-		return maps.EqualFunc(as, bs, func(a, b gjson.Result) bool { return sameJSON(a, b, ignored) })
+		return maps.EqualFunc(a.Map(), b.Map(), sameValue)
 	case a.IsArray() && b.IsArray():
-		return slices.EqualFunc(a.Array(), b.Array(), func(a, b gjson.Result) bool { return sameJSON(a, b, nil) })
+		return slices.EqualFunc(a.Array(), b.Array(), sameValue)
 	}
 	return a.Type == gjson.String && b.Type == gjson.String && a.Str == b.Str
 }

@@ -137,7 +137,7 @@ func (s *search) appendPage(b []byte, result *planner.Result) []byte {
 
 func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {
 	start := len(b)
-	if !s.thumbnails {
+	if s.givesAddress(hit) {
 		hit.Body = record.WithThumbnailAddress(hit.Body, hit.Archive, hit.ID, base)
 	}
 	b = record.AppendItem(b, hit.Body, hit.Archive, hit.ID, base)

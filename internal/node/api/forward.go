@@ -103,6 +103,9 @@ func (s *server) awaitLine(r *http.Request, l line, cost int64) error {
 }
 
 func (s *server) forwardWrite(w http.ResponseWriter, r *http.Request, body []byte) error {
+	if bytes.Contains(body, []byte(record.ThumbnailPath(s.cfg.Archive, ""))) && !keepsPictures(s.node.Members(), s.cfg.Archive) {
+		return problemf(http.StatusConflict, "the machine that leads may run 0.5.0, which would store the address of a thumbnail in place of the picture; read the record by its id, and write that")
+	}
 	reply, err := s.forward(r, body)
 	if err == nil {
 		s.sendForwarded(w, r, reply)

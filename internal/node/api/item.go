@@ -20,6 +20,9 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	return s.sendOne(w, r, geoJSONType, func(hit planner.Hit) ([]byte, error) {
 		w.Header().Set("ETag", record.ETag(hit.Body))
 		w.Header().Add("Vary", "Prefer")
+		if record.HoldsPicture(hit.Body) && !keepsPictures(s.node.Members(), hit.Archive) {
+			return record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r)), nil
+		}
 		return itemFor(r, hit.Body, hit.Archive, hit.ID), nil
 	})
 }

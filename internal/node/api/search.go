@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/model/schema"
 	"tidewater/internal/model/snippet"
 	"tidewater/internal/model/thesaurus"
+	"tidewater/internal/node"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/arrival"
@@ -38,8 +39,10 @@ type search struct {
 	expanded    map[string][]string // nil unless synonyms are wanted
 	received    arrival.Receipt
 	forGDAL     bool
-	unplaced    *int64        // nil unless the matches with no footprint are to be counted
-	thumbnails  bool          // are wanted in place of their addresses
+	unplaced    *int64 // nil unless the matches with no footprint are to be counted
+	thumbnails  bool   // are wanted in place of their addresses
+	node        Node
+	members     []node.Member // of that, once they are needed
 	cursor      string        // of a request for changes, as it was given
 	alliance    roster.Digest // whose cursors those are
 	ends        []int         // of the hits in the part of the page that was made last
@@ -50,7 +53,7 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 	held := permit.NewLease(r, s.node, s.transit, s.log)
 	defer held.Close()
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
-		asked.lease = held
+		asked.lease, asked.node = held, s.node
 		result := s.inTurn(r, asked.received, &asked.Request, func() planner.Result {
 			held.Start(asked.received, &asked.Request)
 			wanted, done := port.WhileWanted(r, asked.Deadline)
@@ -199,7 +202,7 @@ func parseSearch(r *http.Request, chain *roster.Chain, t *thesaurus.Thesaurus, b
 	if s.Page, err = p.page(s.Query, s.Archives, s.synonymsHash()); err != nil {
 		return nil, err
 	}
-	s.thumbnails = prefers(r, schema.InlineThumbnails)
+	s.thumbnails = prefers(r, schema.InlineThumbnails) || mayBeOldCopier(r, s.body)
 	s.Page.Brief = !s.thumbnails && s.Since == nil // changes always come whole
 	if highlight, err := p.flag("highlight"); err != nil {
 		return nil, err

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/schema"
+	"tidewater/internal/node"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 )
@@ -30,6 +34,28 @@ func itemFor(r *http.Request, body []byte, archive, id string) []byte {
 		body = record.WithThumbnailAddress(body, archive, id, baseURL(r))
 	}
 	return record.AppendItem(nil, body, archive, id, baseURL(r))
+}
+
+// keepsPictures reports whether an archive is known to give its picture back to a record that is written with the address of that.
+// One of 0.5.0 would store the address, so its records are served with their pictures.
+func keepsPictures(members []node.Member, archive string) bool {
+	return slices.ContainsFunc(members, func(m node.Member) bool { return m.Archive == archive && m.KnowsPartTime }) // which came in the same release
+}
+
+// givesAddress reports whether a page has the address of a record's picture in place of that.
+func (s *search) givesAddress(hit planner.Hit) bool {
+	if s.thumbnails || !record.HoldsPicture(hit.Body) {
+		return !s.thumbnails
+	}
+	if s.members == nil {
+		s.members = s.node.Members()
+	}
+	return keepsPictures(s.members, hit.Archive)
+}
+
+// mayBeOldCopier holds for a search by a command that does not name itself. The export and forward of 0.5.0 cannot ask for pictures.
+func mayBeOldCopier(r *http.Request, body gjson.Result) bool {
+	return strings.HasPrefix(r.UserAgent(), "Go-http-client/") && body.Get("min_coverage").Exists()
 }
 
 func (s *server) namesOwnThumbnail(op store.Op) bool {
