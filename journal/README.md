@@ -224,6 +224,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [columns](columns.md) | One reading for each column |
 | [structures-and-codes](structures-and-codes.md) | Lists and objects in cells, columns of codes, later dates, and the split of the importer |
 | [file-formats](file-formats.md) | Workbooks, gzip, GeoParquet, and CSV for DuckDB |
+| [one-reading](one-reading.md) | An import acts on one reading, and looks again before it deletes |
 | [sources](sources.md) | Imports that cannot lose records |
 | [cut-and-edited-files](cut-and-edited-files.md) | Files that were cut, edited or paged |
 | [following](following.md) | Following a database or a service |
