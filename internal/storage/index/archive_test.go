@@ -279,7 +279,7 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 
 // scan is the plain twin of Search.
 func (a *archive) scan(q *query.Query, p query.Page) (result Result) {
-	position := func(h Hit) query.Position { return query.Position{Rank: h.Rank, Archive: ownArchive, ID: h.ID} }
+	position := func(h Hit) query.Position { return query.Position{Rank: h.Rank, Rest: h.Rest, Archive: ownArchive, ID: h.ID} }
 	for part, records := range a.records {
 		for doc, r := range records {
 			if a.parts[part].Deleted.Has(uint32(doc)) || !q.Match(r) {
@@ -288,7 +288,8 @@ func (a *archive) scan(q *query.Query, p query.Page) (result Result) {
 			if p.Count {
 				result.Count++
 			}
-			if hit := (Hit{rankOf(r, q, p), 0, r.ID, part, uint32(doc), nil}); (p.After == nil || p.After.Compare(position(hit)) < 0) &&
+			at := p.Position(r, ownArchive, q.ScoredWords())
+			if hit := (Hit{at.Rank, at.Rest, r.ID, part, uint32(doc), nil}); (p.After == nil || p.After.Compare(position(hit)) < 0) &&
 				(p.Floor == nil || hit.Rank >= *p.Floor) {
 				result.Hits = append(result.Hits, hit)
 			}

@@ -40,7 +40,7 @@ func (s *searcher) rankPart(part contents) {
 
 func (s *searcher) offer(rank int64, rest int32, doc uint32) {
 	if !s.poll.step() {
-		s.top.offerWithRest(candidate{rank, s.part, doc}, rest)
+		s.top.offer(candidate{rank, rest, s.part, doc})
 	}
 }
 

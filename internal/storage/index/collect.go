@@ -16,6 +16,7 @@ const noRank = -math.MaxInt64
 // candidate is a match that may make the page. Its id is read only to break a tie.
 type candidate struct {
 	rank int64
+	rest int32 // as in a query.Position
 	part int32
 	doc  uint32
 }
@@ -23,8 +24,7 @@ type candidate struct {
 // contender is a candidate that the collector holds. Its id is empty until it has been read.
 type contender struct {
 	candidate
-	rest int32 // as in a query.Position
-	id   []byte
+	id []byte
 }
 
 // collector keeps a page of the best matches so far. Higher ranks come first, and then lower ids. Once it is full, and
@@ -84,13 +84,11 @@ func (c *collector) compare(a, b *contender) int {
 	return strings.Compare(c.id(a), c.id(b))
 }
 
-func (c *collector) offer(offered candidate) { c.offerWithRest(offered, 0) }
-
-func (c *collector) offerWithRest(offered candidate, rest int32) {
+func (c *collector) offer(offered candidate) {
 	if !c.wants(offered.rank, offered.rank) {
 		return
 	}
-	m := contender{offered, rest, c.spare[:0]}
+	m := contender{offered, c.spare[:0]}
 	switch {
 	case c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Rest: m.rest, Archive: c.archive, ID: c.id(&m)}) >= 0:
 		c.spare = m.id

@@ -46,7 +46,7 @@ func (s *searcher) promise(p *pendingLeaf) {
 			return false
 		}
 		if high >= s.top.floor {
-			s.promised.open = append(s.promised.open, promise{candidate{high, s.part, doc}, low})
+			s.promised.open = append(s.promised.open, promise{candidate{high, 0, s.part, doc}, low})
 			s.raiseFloor(low)
 		}
 		return true

@@ -91,8 +91,8 @@ func (seg *reader) searchRecord(s *searcher, doc uint32) {
 	}
 	s.matched(doc>>leafBits, bitOf(doc))
 	if s.order == query.Relevance {
-		s.top.offer(candidate{s.scoreRecord(r), s.part, doc})
+		s.top.offer(candidate{s.scoreRecord(r), 0, s.part, doc})
 	} else if s.order.ByTime() {
-		s.top.offer(candidate{s.order.Rank(r.Sort), s.part, doc})
+		s.top.offer(candidate{s.order.Rank(r.Sort), 0, s.part, doc})
 	}
 }

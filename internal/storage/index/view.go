@@ -163,7 +163,7 @@ func (v *View) searchDoc(s *searcher, doc uint32, d doubts) {
 		rank = s.scoreRecord(v.records[doc])
 	}
 	if s.matched(doc>>leafBits, bitOf(doc)); d&doubtPage != 0 {
-		s.top.offer(candidate{rank, s.part, doc})
+		s.top.offer(candidate{rank, 0, s.part, doc})
 	}
 }
 
