@@ -41,7 +41,7 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 }
 
 // Mend is Merge for segments that may be damaged. It reads nothing but the live records
-// and their phrase book, and derives all the rest anew.
+// and their phrase book, and derives all the rest anew. A doc whose sequence is lost gets the Written of its part.
 func Mend(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved [][]uint32, err error) {
 	return merge(w, parts, like, stop, true)
 }
@@ -63,6 +63,9 @@ func (c *Cut) inputsOf(pieces share, recordsOnly bool) (inputs []*input, _ error
 		s, ok := p.Source.(*Segment)
 		if !ok {
 			return nil, errors.New("only segments can be merged")
+		}
+		if recordsOnly && p.Written == 0 && s.layout.section(writtenSection).Len > 0 {
+			return nil, errors.New("a segment cannot be mended without its place in the log")
 		}
 		if !moves(c.Moved[i]).anyIn(pieces) {
 			continue

@@ -61,7 +61,8 @@ func (r *rewriter) mend() error {
 	name := fileName(seg.file, segmentSuffix)
 	var ruin error
 	err := r.rewrite(m, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
-		helped := index.Part{Source: seg.With(readEssentials(r.folder.fs, seg.file)), Deleted: parts[0].Deleted}
+		helped := parts[0]
+		helped.Source = seg.With(readEssentials(r.folder.fs, seg.file))
 		moved, err := index.Mend(w, []index.Part{helped}, like, stop)
 		if errors.Is(err, vfs.ErrCorrupt) {
 			seg.ruined.Store(true) // while it is claimed, so that no other caller tries too

@@ -177,7 +177,7 @@ func (s *salvager) redoRemains(l logged) error {
 	}
 	e.unsought = true
 	if e.seekChanges(); e.Kind == kindStaged {
-		sound, err := s.rescue(listedSegment{file: e.file, size: uint64(e.staged.Size)})
+		sound, err := s.rescue(listedSegment{file: e.file, size: uint64(e.staged.Size), newest: e.Seq})
 		if err != nil {
 			return err
 		}
@@ -235,7 +235,7 @@ func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
 		return listedSegment{}, err
 	}
 	s.lendBooks(seg)
-	part := index.Part{Source: seg, Deleted: spilled.With(listed.recent...)}
+	part := index.Part{Source: seg, Deleted: spilled.With(listed.recent...), Written: listed.newest}
 	lost, err := seg.Unreadable(part.Deleted)
 	if err != nil {
 		return listedSegment{}, err
