@@ -43,6 +43,11 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 			err = errors.Join(err, f.files.sweep(f.inUse.filed()))
 		}
 	}()
+	return touch(func() error { return f.draw(d, snap) })
+}
+
+// draw is the work of run. Any step of it may read a mapped run, if only for its weight.
+func (f *fold) draw(d *draft, snap Snapshot) error {
 	store := d.built.store
 	largest := largestTier(store.records)
 	// The tiers from kept up to merged give their runs. If that is not all there is, the store gives the rest.
@@ -83,12 +88,14 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 // read adds the entries of a source to the inputs. If those grow too large for one tier, it files them first.
 func (f *fold) read(d *draft, source *summary.Source, after uint64, largest weight) error {
 	return source.StagedRuns(after, f.inputs.staging.stage, func(part entry.Run) { f.inputs.staging.take(part).clear() }, func(run entry.Run) error {
-		if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
-			if err := f.file(d, d.stack.nextPartial()); err != nil {
-				return err
+		return touch(func() error { // the source may emit from another goroutine
+			if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
+				if err := f.file(d, d.stack.nextPartial()); err != nil {
+					return err
+				}
 			}
-		}
-		return f.inputs.add(run)
+			return f.inputs.add(run)
+		})
 	})
 }
 
@@ -169,10 +176,8 @@ func (f *fold) file(d *draft, t *ownTier) error {
 	if err != nil {
 		return err
 	}
-	return touch(func() error {
-		t.weight = weightOf(run)
-		return f.files.writeTier(t, run, below, o)
-	})
+	t.weight = weightOf(run)
+	return f.files.writeTier(t, run, below, o)
 }
 
 // begin names the file of a tier that has its weight, and returns its options.
