@@ -47,21 +47,6 @@ func CreateOnce(path string, content []byte) error {
 	return errors.Join(err, f.Sync(), f.Close(), syncDir(dir))
 }
 
-// ScratchFile returns a temporary file that has no name, so nothing is left behind however the process ends.
-func ScratchFile() (*os.File, error) { return ScratchFileIn("") }
-
-// ScratchFileIn is ScratchFile on the disk of dir.
-func ScratchFileIn(dir string) (*os.File, error) {
-	f, err := os.CreateTemp(dir, "tidewater-scratch-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(f.Name()); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
 // MakeDir is os.MkdirAll with each new directory's name made durable.
 func MakeDir(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -19,11 +18,17 @@ var errRewritten = errors.New("the file was cut short or rewritten while it was 
 // content is the bytes that a file had when it was opened. An import reads them several times. Each read gives those very
 // bytes or fails, and once one has failed all do. Bytes that are appended later are not seen. It is safe for concurrent use.
 type content struct {
-	file   *os.File
+	file   stored
 	size   int64
 	sums   []uint64 // of each block
 	last   atomic.Pointer[block]
 	failed atomic.Pointer[error]
+}
+
+// stored is a user's file, or a vfs.Scratch.
+type stored interface {
+	io.ReaderAt
+	io.Closer
 }
 
 type block struct {
@@ -31,9 +36,8 @@ type block struct {
 	text   []byte
 }
 
-// contentOf reads a file through, up to its present size.
-func contentOf(ctx context.Context, file *os.File) (*content, error) {
-	size, err := file.Seek(0, io.SeekEnd)
+// contentOf reads a file through, up to a size.
+func contentOf(ctx context.Context, file stored, size int64) (_ *content, err error) {
 	c, buffer := &content{file: file, size: size}, make([]byte, min(summedBytes, size))
 	for number := int64(0); number*summedBytes < size && err == nil; number++ {
 		text, errRead := c.read(number, buffer)

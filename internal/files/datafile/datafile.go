@@ -72,31 +72,31 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := im.openSeekable(path)
+	file, size, err := im.openSeekable(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := im.take(ctx, file); err != nil {
+	if err := im.take(ctx, file, size); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return im, nil
 }
 
 // OpenCopy is Open for a scratch file that nothing will write again.
-func OpenCopy(ctx context.Context, file *os.File, o Options) (*File, error) {
+func OpenCopy(ctx context.Context, file *vfs.Scratch, o Options) (*File, error) {
 	im, err := newImport(o)
 	if err != nil {
 		return nil, err
 	}
-	if err := im.take(ctx, file); err != nil {
+	if err := im.take(ctx, file, file.Size()); err != nil {
 		return nil, err
 	}
 	return im, nil
 }
 
 // take fixes the bytes of the import, and decides how they are read. It closes the file if that fails.
-func (im *File) take(ctx context.Context, file *os.File) (err error) {
-	if im.text, err = contentOf(ctx, file); err == nil && im.original != nil && im.Changed() != nil { // the sums may be of two versions
+func (im *File) take(ctx context.Context, file stored, size int64) (err error) {
+	if im.text, err = contentOf(ctx, file, size); err == nil && im.original != nil && im.Changed() != nil { // the sums may be of two versions
 		_, err = io.Copy(io.Discard, im.text.reader())
 	}
 	if err == nil {
@@ -147,22 +147,22 @@ func (im *File) Close() error {
 }
 
 // openSeekable copies a pipe to disk, since the file is read more than once.
-func (im *File) openSeekable(path string) (*os.File, error) {
+func (im *File) openSeekable(path string) (_ stored, size int64, _ error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
 		im.original, im.opened, im.look = f, stateOf(info), im.lookAtFile
-		return f, nil
+		return f, info.Size(), nil
 	}
 	defer f.Close()
 	scratch, err := vfs.ScratchFile()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if _, err = io.Copy(scratch, struct{ io.Reader }{f}); err != nil { // the struct makes a failure to read name the file
-		return nil, errors.Join(err, scratch.Close())
+		return nil, 0, errors.Join(err, scratch.Close())
 	}
-	return scratch, nil
+	return scratch, scratch.Size(), nil
 }

@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/files/remote"
 )
 
@@ -25,7 +24,7 @@ func TestRelativeLinksLeadWhereTheyDidFromTheirPage(t *testing.T) {
 			{"type":"Feature","properties":{"date":"2020"},"assets":{"x":{"href":"./x.tif"},"y":{"href":"s3://b/y"}},"links":[%s]}]}`, next, own)
 	}))
 	defer server.Close()
-	file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
+	file, err := vfs.ScratchFileIn(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,7 @@ func OpenPhotos(ctx context.Context, folder *photo.Folder, o Options, progress f
 	if err = errors.Join(err, lines.Flush()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if err := im.take(ctx, file); err != nil {
+	if err := im.take(ctx, file, file.Size()); err != nil {
 		return nil, err
 	}
 	zone := "UTC (--timezone names another zone)"

@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
+
+	"tidewater/internal/base/vfs"
 )
 
 // ErrUnlike says that some rows could change how their whole table is read.
@@ -26,9 +27,9 @@ func (im *File) Reading(ctx context.Context) (*Reading, error) {
 }
 
 // Open is OpenCopy for some rows of the same table, in the same format. The caller closes the file.
-func (r *Reading) Open(ctx context.Context, file *os.File) (_ *File, err error) {
+func (r *Reading) Open(ctx context.Context, file *vfs.Scratch) (_ *File, err error) {
 	part := *r.whole
-	if part.text, err = contentOf(ctx, file); err != nil {
+	if part.text, err = contentOf(ctx, file, file.Size()); err != nil {
 		return nil, err
 	}
 	if part.Size() == 0 {

@@ -97,7 +97,7 @@ func (im *File) replace(ctx context.Context, convert func(io.Writer, *io.Section
 	} else if err = cmp.Or(packed.err(), err, out.Flush()); err != nil {
 		return err
 	}
-	im.text, err = contentOf(ctx, scratch)
+	im.text, err = contentOf(ctx, scratch, scratch.Size())
 	return err
 }
 
@@ -106,7 +106,7 @@ func gunzip(w io.Writer, r *io.SectionReader) error {
 	if err == nil {
 		_, err = text.WriteTo(w)
 	}
-	if _, ofDisk := errors.AsType[*fs.PathError](err); err != nil && !ofDisk {
+	if _, ofDisk := errors.AsType[*fs.PathError](err); err != nil && !ofDisk && !errors.Is(err, vfs.ErrScratch) {
 		return fmt.Errorf("the gzip file is damaged or cut short: %w", err)
 	}
 	return err

@@ -3,7 +3,6 @@ package exporter
 import (
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -19,7 +18,7 @@ import (
 // An amendment has the last state of each record that changed during an export.
 type amendment struct {
 	ranking // the order of the spool
-	file    *os.File
+	file    *vfs.Scratch
 	size    int64
 	changed map[schema.Deleted]line // zero for a record that is gone
 	dropped map[string]bool         // archives of which no record is to stay

@@ -94,7 +94,7 @@ type fetcher struct {
 // Fetch pages through a search.
 func Fetch(ctx context.Context, job Job) (_ *Result, err error) {
 	if job.Spool == nil {
-		if job.Spool, err = vfs.ScratchFile(); err != nil {
+		if job.Spool, err = vfs.NamelessFile(""); err != nil {
 			return nil, err
 		}
 	}

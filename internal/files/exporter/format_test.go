@@ -33,7 +33,7 @@ func TestAFileHoldsTheFormatThatItsNamePromises(t *testing.T) {
 // holding returns r with a spool of some features.
 func holding(t *testing.T, r Result, features ...string) *Result {
 	var err error
-	if r.spool.file, err = vfs.ScratchFile(); err != nil {
+	if r.spool.file, err = vfs.NamelessFile(""); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { r.Close() })

@@ -104,7 +104,7 @@ func (l line) copy(from io.ReaderAt, to func(feature string) error) error {
 
 // rewrite gives a result another spool, with the records that fill adds. Until that returns, the result has its old ones.
 func (r *Result) rewrite(fill func(add func(feature string) error) error) error {
-	file, err := vfs.ScratchFile()
+	file, err := vfs.NamelessFile("")
 	if err != nil {
 		return err
 	}

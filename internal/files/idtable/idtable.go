@@ -2,9 +2,12 @@
 package idtable
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -19,12 +22,41 @@ const (
 	// heapTable is the largest table kept on the heap. A larger one is a mapped
 	// temporary file, which the system can page out.
 	heapTable = 4 << 20
+	// Such a file has a checksum for each block, which stays on the heap.
+	blockSize = 16 * slotSize
 )
 
 // Table is a hash table from the ids met so far to a number above zero.
 type Table struct {
 	slots []byte
 	used  int
+	sums  []uint32 // nil on the heap
+	err   error
+}
+
+// Err reports that the table's file has changed. Whatever the table has said of a key since then may be wrong, so a caller
+// that acts on an absence must ask this first.
+func (s *Table) Err() error { return s.err }
+
+func (s *Table) sumAt(at int) uint32 {
+	return uint32(xxh3.Hash(s.slots[at/blockSize*blockSize:][:blockSize]))
+}
+
+// slot returns the one at an offset, or a free one in its place if its block has changed.
+func (s *Table) slot(at int) []byte {
+	if s.sums != nil && s.sumAt(at) != s.sums[at/blockSize] {
+		s.err = fmt.Errorf("%w: the ids in %s have changed", vfs.ErrScratch, os.TempDir())
+		return make([]byte, slotSize)
+	}
+	return s.slots[at:][:slotSize]
+}
+
+func (s *Table) put(at int, hi, rest uint64) {
+	binary.LittleEndian.PutUint64(s.slots[at:], hi)
+	binary.LittleEndian.PutUint64(s.slots[at+8:], rest)
+	if s.sums != nil {
+		s.sums[at/blockSize] = s.sumAt(at)
+	}
 }
 
 // Add gives a new key the value, and returns 0. For a known key it returns the
@@ -36,15 +68,14 @@ func (s *Table) Add(key string, value, step uint64) (before uint64, err error) {
 		}
 	}
 	h := xxh3.HashString128(key)
-	slot := s.find(h.Hi, h.Lo&^valueMask)
-	if before = binary.LittleEndian.Uint64(slot[8:]) & valueMask; before == 0 {
+	at, before := s.find(h.Hi, h.Lo&^valueMask)
+	if before == 0 {
 		s.used++
 	} else {
 		value = before + step
 	}
-	binary.LittleEndian.PutUint64(slot, h.Hi)
-	binary.LittleEndian.PutUint64(slot[8:], h.Lo&^valueMask|value)
-	return before, nil
+	s.put(at, h.Hi, h.Lo&^valueMask|value)
+	return before, s.err
 }
 
 // Has reports whether a key was added.
@@ -56,15 +87,18 @@ func (s *Table) Get(key string) uint64 {
 		return 0
 	}
 	h := xxh3.HashString128(key)
-	return binary.LittleEndian.Uint64(s.find(h.Hi, h.Lo&^valueMask)[8:]) & valueMask
+	_, value := s.find(h.Hi, h.Lo&^valueMask)
+	return value
 }
 
-func (s *Table) find(hi, lo uint64) []byte {
-	for at := hi * slotSize; ; at += slotSize {
-		slot := s.slots[at&uint64(len(s.slots)-1):][:slotSize]
+// find returns the offset of a hash's slot, and the value there.
+func (s *Table) find(hi, lo uint64) (at int, value uint64) {
+	for next := hi * slotSize; ; next += slotSize {
+		at = int(next & uint64(len(s.slots)-1))
+		slot := s.slot(at)
 		rest := binary.LittleEndian.Uint64(slot[8:])
 		if rest == 0 || rest&^valueMask == lo && binary.LittleEndian.Uint64(slot) == hi {
-			return slot
+			return at, rest & valueMask
 		}
 	}
 }
@@ -75,29 +109,33 @@ func (s *Table) grow() error {
 		return err
 	}
 	old := *s
-	s.slots = slots
-	for at := 0; at < len(old.slots); at += slotSize {
-		slot := old.slots[at : at+slotSize]
-		if rest := binary.LittleEndian.Uint64(slot[8:]); rest != 0 {
-			copy(s.find(binary.LittleEndian.Uint64(slot), rest&^valueMask), slot)
+	if s.slots = slots; len(slots) > heapTable {
+		s.sums = slices.Repeat([]uint32{uint32(xxh3.Hash(make([]byte, blockSize)))}, len(slots)/blockSize)
+	}
+	for from := 0; from < len(old.slots); from += slotSize {
+		slot := old.slot(from)
+		if hi, rest := binary.LittleEndian.Uint64(slot), binary.LittleEndian.Uint64(slot[8:]); rest != 0 {
+			at, _ := s.find(hi, rest&^valueMask)
+			s.put(at, hi, rest)
 		}
 	}
+	s.err = cmp.Or(s.err, old.err)
 	return old.Close()
 }
 
-// Close releases the table, which may not be used again.
+// Close releases the table, which may not be used again. It also gives the error of Err.
 func (s *Table) Close() error {
 	if len(s.slots) <= heapTable {
-		return nil
+		return s.err
 	}
-	return unix.Munmap(s.slots)
+	return errors.Join(s.err, unix.Munmap(s.slots))
 }
 
 func allocate(size int) ([]byte, error) {
 	if size <= heapTable {
 		return make([]byte, size), nil
 	}
-	f, err := vfs.ScratchFile()
+	f, err := vfs.NamelessFile("")
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,11 @@
 package idtable
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+
+	"tidewater/internal/base/vfs"
 )
 
 func TestSeenOnDisk(t *testing.T) {
@@ -19,5 +22,25 @@ func TestSeenOnDisk(t *testing.T) {
 	}
 	if len(s.slots) <= heapTable || s.Close() != nil {
 		t.Error("the table was not mapped")
+	}
+}
+
+func TestDamageToALargeTableIsReported(t *testing.T) {
+	const keys = heapTable / slotSize
+	var table Table
+	for i := range keys {
+		if _, err := table.Add(fmt.Sprint(i), 1, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	clear(table.slots[4096:8192])
+	lacking := 0
+	for i := range keys {
+		if !table.Has(fmt.Sprint(i)) {
+			lacking++
+		}
+	}
+	if _, err := table.Add("more", 1, 0); lacking == 0 || !errors.Is(err, vfs.ErrScratch) || table.Err() == nil || table.Close() == nil {
+		t.Errorf("%d keys are lacking, and the next gives %v", lacking, err)
 	}
 }

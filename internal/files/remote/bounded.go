@@ -3,8 +3,6 @@ package remote
 import (
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 
 	"tidewater/internal/base/vfs"
 )
@@ -19,10 +17,8 @@ type bounded struct {
 	room func() int64
 }
 
-// Bounded returns a writer to the end of a file of some size.
-func Bounded(file *os.File, size int64) io.Writer {
-	return &bounded{io.NewOffsetWriter(file, size), size, vfs.OS(filepath.Dir(file.Name())).Room}
-}
+// Bounded returns a writer to the end of a file.
+func Bounded(file *vfs.Scratch) io.Writer { return &bounded{file, file.Size(), file.Room} }
 
 type tooLarge int64
 

@@ -7,12 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/vfs"
 
 	"github.com/tidwall/gjson"
 )
@@ -20,13 +20,13 @@ import (
 func fetched(t *testing.T, serve http.HandlerFunc) (text string, got Fetched, _ error) {
 	server := httptest.NewServer(serve)
 	defer server.Close()
-	file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
+	file, err := vfs.ScratchFileIn(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer file.Close()
 	got, err = Web(t.Context(), file, server.URL+"/first?key=secret")
-	content, _ := os.ReadFile(file.Name())
+	content, _ := io.ReadAll(file.Reader())
 	return string(content), got, err
 }
 

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +21,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/stall"
+	"tidewater/internal/base/vfs"
 )
 
 const (
@@ -112,7 +112,7 @@ func (f *Fetched) CheckSystem(assumeWGS84 bool) error {
 }
 
 // Web writes the file at an address, or every page of an API's answer.
-func Web(ctx context.Context, to *os.File, address string) (Fetched, error) {
+func Web(ctx context.Context, to *vfs.Scratch, address string) (Fetched, error) {
 	first, err := url.Parse(strings.ReplaceAll(address, " ", "%20"))
 	if err != nil {
 		return Fetched{}, errors.Unwrap(err)
@@ -199,7 +199,7 @@ func (r *request) next(page gjson.Result, linked string) (*request, error) {
 // download appends pages to a file.
 type download struct {
 	client *http.Client
-	to     *os.File
+	to     *vfs.Scratch
 	size   int64 // of the pages so far
 	lines  int   // in those pages
 	first  *url.URL
@@ -269,7 +269,7 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	if err := checkReply(resp); err != nil {
 		return 0, err
 	}
-	size, err = copyBody(Bounded(d.to, d.size), io.TeeReader(resp.Body, watch), resp)
+	size, err = copyBody(Bounded(d.to), io.TeeReader(resp.Body, watch), resp)
 	if _, endless := errors.AsType[tooLarge](err); endless {
 		return 0, err
 	} else if err != nil {
@@ -347,7 +347,10 @@ func (d *download) keep(size int64) (got kept, _ error) {
 		text = append(text, '\n')
 		d.places[len(d.places)-1].unended = d.lines + bytes.Count(text, []byte("\n"))
 	}
-	_, err := d.to.WriteAt(text, start)
+	if err := d.to.Truncate(start); err != nil {
+		return got, err
+	}
+	_, err := d.to.Write(text)
 	d.size, d.lines = start+int64(len(text)), d.lines+bytes.Count(text, []byte("\n"))
-	return got, cmp.Or(err, d.to.Truncate(d.size))
+	return got, err
 }

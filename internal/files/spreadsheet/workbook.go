@@ -94,16 +94,16 @@ func WriteAsCSV(ctx context.Context, w io.Writer, file *io.SectionReader, name s
 	for again := true; again; again = values.settleMonths() {
 		s.rows = nil
 		rows := sheetWriter{Worksheet: s, values: values, texts: texts, pending: b.isPending(), here: extent{line: 1}}
-		rows.out = bufio.NewWriterSize(io.NewOffsetWriter(unpadded, 0), 1<<16)
-		if err := errors.Join(streamPart(ctx, part, &rows), rows.out.Flush()); err != nil {
+		rows.out = bufio.NewWriterSize(unpadded, 1<<16)
+		if err := errors.Join(unpadded.Truncate(0), streamPart(ctx, part, &rows), rows.out.Flush()); err != nil {
 			return nil, err
 		}
 	}
-	return s, s.pad(w, unpadded)
+	return s, s.pad(w, unpadded.Reader())
 }
 
 // pad copies the rows, and fills them to the width of the widest, as a spreadsheet does when it saves CSV.
-func (s *Worksheet) pad(w io.Writer, unpadded io.ReadSeeker) error {
+func (s *Worksheet) pad(w io.Writer, unpadded io.Reader) error {
 	width, used := 0, 0
 	for _, e := range s.rows {
 		width, used = max(width, e.cells), used+min(1, e.cells)
@@ -113,9 +113,6 @@ func (s *Worksheet) pad(w io.Writer, unpadded io.ReadSeeker) error {
 		return fmt.Errorf("the sheet %q is empty; --sheet names another", s.Name)
 	case width*used > maxCSV:
 		return fmt.Errorf("the sheet %q is too large, with %d rows of %d columns: clear any stray cells on its right", s.Name, used, width)
-	}
-	if _, err := unpadded.Seek(0, io.SeekStart); err != nil {
-		return err
 	}
 	in, commas := bufio.NewReaderSize(unpadded, 1<<16), strings.Repeat(",", width)
 	var row []byte

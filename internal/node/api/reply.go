@@ -118,6 +118,9 @@ func unreadable(err error) error {
 	if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return tooLarge(over.Limit)
 	}
+	if errors.Is(err, vfs.ErrScratch) {
+		return notAcknowledged(err)
+	}
 	return badRequest("reading the request: %v", err)
 }
 

@@ -1,12 +1,12 @@
 package api
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -61,7 +61,7 @@ type upload struct {
 	dir     string
 	size    int64
 	held    net.Buffers
-	file    *os.File
+	file    *vfs.Scratch
 	failed  error // the disk's
 }
 
@@ -108,7 +108,7 @@ func (u *upload) spill() {
 
 func (u *upload) reader() io.Reader {
 	if u.file != nil {
-		return io.NewSectionReader(u.file, 0, u.size)
+		return bufio.NewReaderSize(u.file.Reader(), 64<<10)
 	}
 	return &u.held
 }

@@ -77,7 +77,7 @@ func (r *reader) readChanged(ctx context.Context, to *importer.Uploader, t *tabl
 	query := r.query()
 	query.Since, query.MostChanged = t.sums, t.mayChange
 	if err := r.timed(ctx, func(ctx context.Context) (err error) {
-		t.sums, err = query.Read(ctx, remote.Bounded(file, 0))
+		t.sums, err = query.Read(ctx, remote.Bounded(file))
 		return err
 	}); err != nil {
 		return err

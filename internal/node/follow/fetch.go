@@ -27,9 +27,9 @@ func (r *reader) open(ctx context.Context) (im *datafile.File, sums *remote.Sums
 		case r.URL != "":
 			fetched, err = remote.Web(ctx, file, r.URL)
 		case r.Postgres != "":
-			sums, err = r.query().Read(ctx, remote.Bounded(file, 0))
+			sums, err = r.query().Read(ctx, remote.Bounded(file))
 		default:
-			err = remote.Command(ctx, remote.Bounded(file, 0), r.dir, r.Command)
+			err = remote.Command(ctx, remote.Bounded(file), r.dir, r.Command)
 		}
 		return err
 	})
