@@ -53,8 +53,10 @@ func (s *server) forSearchers(next handler) handler {
 		case !namesLoopback(r):
 			// A web page could reach the port through a name of its own that resolves here.
 			return problemf(http.StatusForbidden, "this node is private: reach it as localhost, or give it reader tokens")
-		case forwardedBy(r) != "", !hasToken && proxiedBy(r) != "":
-			return problemf(http.StatusForbidden, "this node is private, and %.60s shows that the request came through a proxy: give the node reader tokens", proxiedBy(r))
+		case forwardedBy(r) != "", !hasToken:
+			if why := whyNotLocal(r); why != "" {
+				return problemf(http.StatusForbidden, "this node is private, and %s: give the node reader tokens", why)
+			}
 		}
 		return next(w, r)
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -26,22 +27,29 @@ func ownAddress(r *http.Request) netip.Addr {
 	return local.AddrPort().Addr().Unmap()
 }
 
-// proxiedBy returns what shows that a request came through a proxy, or "".
-func proxiedBy(r *http.Request) string {
-	relayed := port.Relayed
+// whyNotLocal says why a request from this machine may have come through a proxy, or returns "". A service's clients are
+// looked for each time, since a proxy uses one connection for many.
+func whyNotLocal(r *http.Request) string {
+	if sign := forwardedBy(r); sign != "" {
+		return fmt.Sprintf("%.60s shows that the request came through a proxy", sign)
+	}
+	relays := port.SenderOf(r).Relays
 	if r.URL.Path == "/metrics" { // a monitor is a service with local clients too
-		relayed = port.RelayedVisitor
+		relays = port.SenderOf(r).RelaysVisitor
 	}
-	if sign := forwardedBy(r); sign != "" || !relayed(r) {
-		return sign
+	switch relayed, err := relays(); {
+	case err != nil:
+		return fmt.Sprintf("the kernel does not say which program sent the request (%v)", err)
+	case relayed:
+		return "its sender, a service with clients of its own, shows that the request came through a proxy"
 	}
-	return "its sender, a service with clients of its own,"
+	return ""
 }
 
 // isLocal reports whether a program on this machine sent a request in its own name.
 func isLocal(r *http.Request) bool {
 	from, own := addressIn(r.RemoteAddr), ownAddress(r)
-	return (from.IsLoopback() || from == own) && (namesLoopback(r) || hostOf(r) == own.String()) && proxiedBy(r) == ""
+	return (from.IsLoopback() || from == own) && (namesLoopback(r) || hostOf(r) == own.String()) && whyNotLocal(r) == ""
 }
 
 // forInsiders keeps out visitors, who come from other machines with no token.

@@ -22,7 +22,7 @@ type conn struct {
 	listener *Listener
 	head     head
 	limit    writeLimit
-	relays   atomic.Pointer[bool] // see Relayed
+	sender   atomic.Pointer[socket.Sender]
 }
 
 type connKey struct{}
@@ -44,19 +44,16 @@ func connOf(r *http.Request) *conn {
 	return c
 }
 
-// Relayed is socket.Relays for the connection of a request. The kernel is asked once.
-func Relayed(r *http.Request) bool {
+// SenderOf returns the account that sent a request from this machine. The kernel is asked once for a connection.
+func SenderOf(r *http.Request) socket.Sender {
 	c := connOf(r)
-	if c != nil && c.relays.Load() == nil {
-		c.relays.Store(new(socket.Relays(c)))
+	if c == nil {
+		return socket.Sender{}
 	}
-	return c != nil && *c.relays.Load()
-}
-
-// RelayedVisitor is socket.RelaysVisitor for the connection of a request. The kernel is asked each time, since a proxy uses one connection for many clients.
-func RelayedVisitor(r *http.Request) bool {
-	c := connOf(r)
-	return c != nil && socket.RelaysVisitor(c)
+	if c.sender.Load() == nil {
+		c.sender.Store(new(socket.SenderOf(c)))
+	}
+	return *c.sender.Load()
 }
 
 func beneathTLS(served net.Conn) net.Conn {

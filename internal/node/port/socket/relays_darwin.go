@@ -2,8 +2,14 @@ package socket
 
 import "net"
 
-// Relays reports false, since the kernel does not say who owns the other end.
-func Relays(net.Conn) bool { return false }
+// Sender is the account at the other end of a connection, which this kernel does not name.
+type Sender struct{}
+
+// SenderOf returns that.
+func SenderOf(net.Conn) Sender { return Sender{} }
+
+// Relays reports false.
+func (Sender) Relays() (bool, error) { return false, nil }
 
 // RelaysVisitor reports false too.
-func RelaysVisitor(net.Conn) bool { return false }
+func (Sender) RelaysVisitor() (bool, error) { return false, nil }

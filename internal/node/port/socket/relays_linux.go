@@ -1,55 +1,65 @@
 package socket
 
 import (
+	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"os/user"
-	"slices"
 	"strconv"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 )
 
-const (
-	// firstPerson is the lowest user id that is no system account's.
-	firstPerson = 1000
-	// monitorAccount is the one that packages of Prometheus make.
-	monitorAccount = "prometheus"
-)
+// monitorAccount is the one that packages of Prometheus make.
+const monitorAccount = "prometheus"
 
-// Relays reports whether the other end of a connection is a service of this machine that may be passing on a client of its own.
-func Relays(conn net.Conn) bool {
-	return len(acceptedByService(conn)) > 0
+// Sender is the account at the other end of a connection within this machine.
+type Sender struct {
+	uid uint32
+	err error // why the kernel did not name it
+}
+
+// SenderOf asks the kernel.
+func SenderOf(conn net.Conn) Sender {
+	far, errFar := netip.ParseAddrPort(conn.RemoteAddr().String())
+	near, errNear := netip.ParseAddrPort(conn.LocalAddr().String())
+	s, err := lookUp(far, near)
+	return Sender{s.UID, errors.Join(errFar, errNear, err)}
+}
+
+// isService holds for a system account other than root and this process's. Those that systemd makes for a unit count, and so does nobody.
+func (s Sender) isService() bool {
+	return s.uid != 0 && int(s.uid) != os.Geteuid() && (s.uid < 1000 || 61184 <= s.uid && s.uid <= 65534)
+}
+
+// Relays reports whether the sender is a service that may be passing on a client of its own. It fails if the kernel does not say.
+func (s Sender) Relays() (bool, error) {
+	return s.hasClient(func(_, _ netip.Addr) bool { return true })
 }
 
 // RelaysVisitor is Relays for a client on another machine. It is false for Prometheus, which passes on nobody.
-func RelaysVisitor(conn net.Conn) bool {
-	for _, s := range acceptedByService(conn) {
-		if from := s.ID.Destination; !from.IsLoopback() && !from.Equal(s.ID.Source) {
-			account, err := user.LookupId(strconv.Itoa(int(s.UID)))
-			return err != nil || account.Username != monitorAccount
+func (s Sender) RelaysVisitor() (bool, error) {
+	if s.err == nil && s.isService() {
+		if account, err := user.LookupId(strconv.Itoa(int(s.uid))); err == nil && account.Username == monitorAccount {
+			return false, nil
 		}
 	}
-	return false
+	return s.hasClient(func(own, client netip.Addr) bool { return !client.IsLoopback() && client != own })
 }
 
-// acceptedByService returns the connections that the account at the other end of conn has accepted, if that is a system
-// account other than root and this process's. It returns none if the kernel will not say.
-func acceptedByService(conn net.Conn) []*netlink.Socket {
-	client, err := netlink.SocketGet(conn.RemoteAddr(), conn.LocalAddr())
-	if err != nil || client.UID == 0 || client.UID >= firstPerson || int(client.UID) == os.Geteuid() {
-		return nil
+// hasClient reports whether the sender is a service that has accepted such a connection.
+func (s Sender) hasClient(such func(own, client netip.Addr) bool) (has bool, _ error) {
+	if s.err != nil || !s.isService() {
+		return false, s.err
 	}
-	four, _ := netlink.SocketDiagTCP(unix.AF_INET)
-	six, _ := netlink.SocketDiagTCP(unix.AF_INET6)
-	all, listened := append(four, six...), map[uint16]bool{}
-	for _, s := range all {
-		if s.State == netlink.TCP_LISTEN {
-			listened[s.ID.SourcePort] = true
+	listened := map[[2]byte]bool{}
+	errListeners := eachSocket(func(l *described) { listened[l.ID.Port] = true }, netlink.TCP_LISTEN)
+	err := eachSocket(func(c *described) {
+		if c.UID == s.uid && listened[c.ID.Port] {
+			own, client := c.ends()
+			has = has || such(own.Addr(), client.Addr())
 		}
-	}
-	return slices.DeleteFunc(all, func(s *netlink.Socket) bool {
-		return s.UID != client.UID || s.State == netlink.TCP_LISTEN || !listened[s.ID.SourcePort]
-	})
+	}, netlink.TCP_ESTABLISHED, netlink.TCP_CLOSE_WAIT)
+	return has, errors.Join(errListeners, err)
 }
