@@ -96,6 +96,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Matching and ranking
 
+- [A page sorted by large whole numbers was complete and wrong](crew-dropped-last-digits.md)
 - [The quick tokenizer left marks out of order after a letter with a nukta](marks-after-a-nukta-letter.md)
 - [A star left its phrase, so a delete removed other records](star-left-its-phrase.md)
 - [Some legal areas could never be searched](costly-geometry.md)
@@ -135,6 +136,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Manifests and gossip
 
+- [A read error during a fold killed the node](read-error-in-a-fold.md)
 - [A node that stopped amid new words spoiled every search for words](down-node-spoiled-words.md)
 - [A lying relay and a wrong clock made an old beat young](old-beat-made-young.md)
 - [A node's own version dipped, and two writes shared a token](own-version-dipped.md)
@@ -380,6 +382,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## The store, damage and full disks
 
+- [Bytes that waited on a disk had no checksum](scratch-files-had-no-checksum.md)
+- [A mended segment lost its records' places in the log](mend-lost-places-in-the-log.md)
 - [A few bad pages cost a whole segment](segment-lost-whole.md)
 - [One bad page in the log or the catalogue cost acknowledged records](bad-page-in-log-or-catalogue.md)
 - [Five bad pages that held no record cost a whole segment](both-copies-of-the-checksums.md)
@@ -667,6 +671,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## The HTTP API and its clients
 
+- [A failed look-up passed for a local program, and each look-up walked every socket](failed-look-up-passed-for-local.md)
 - [An order by a text, conditions at `/collections`, and lists through GDAL were passed over](answers-passed-over-the-question.md)
 - [A mirror with no tokens yet refused a search with no coverage](no-coverage-before-the-tokens.md)
 - [A mirror's `/metrics` failed while it was opening](metrics-of-an-opening-mirror.md)
@@ -823,6 +828,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## The map
 
+- [Sign out did not sign out](sign-out-kept-the-token.md)
 - [The map drew an abandoned search](map-abandoned-search.md)
 - [Partial tiles and timelines said nothing when they were empty](map-empty-partial-tiles.md)
 - [The map filled a polygon's overlap if it crossed the antimeridian](map-filled-an-overlap.md)

@@ -154,9 +154,9 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/thumbnails/{id...}": {"GET": s.forSearchers(s.thumbnail)},
 
 		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
-		"/map/{file...}":      {"GET": read(s.mapPage)},
+		"/map/{file...}":      {"GET": orNotSignedIn(`<a href="../sign-in">Sign in</a>`, read(s.mapPage))},
 		"/sign-out":           {"GET": signOut},
-		"/sign-in":            {"GET": read(s.signIn)},
+		"/sign-in":            {"GET": orNotSignedIn(`<a href="map/">Back to the map</a>`, read(s.signIn))},
 		"/suggest":            {"GET": s.forSearchers(s.suggest)},
 		"/places":             {"GET": read(s.places)},
 		"/thesaurus":          {"GET": read(s.serveThesaurus)},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 
 	"tidewater/internal/model/property"
@@ -47,17 +48,23 @@ func (s *server) signIn(w http.ResponseWriter, r *http.Request) error {
 	if s.hasToken(r) {
 		return toMapPage(w, r)
 	}
-	if err := askForToken(w); !wantsPage(r) {
-		return err
-	}
-	send(w, http.StatusUnauthorized, "text/html; charset=utf-8", []byte(notSignedIn))
-	return nil
+	return askForToken(w)
 }
 
-// notSignedIn is what a browser shows if its user cancels the prompt.
-const notSignedIn = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Not signed in</title>` +
-	`<p>You are not signed in. The password is a reader token of this node.<p><a href="map/">Back to the map</a>` +
-	`<script>document.links[0].hash = location.hash</script>` // which is the search
+// orNotSignedIn gives a browser whose user has cancelled the prompt a page in place of JSON. It has one link, which keeps the search.
+func orNotSignedIn(link string, next handler) handler {
+	page := `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Not signed in</title>` +
+		`<p>You are not signed in. The password is a reader token of this node.<p>` + link +
+		`<script>document.links[0].hash = location.hash</script>`
+	return func(w http.ResponseWriter, r *http.Request) error {
+		err := next(w, r)
+		if p, is := errors.AsType[*problem](err); !is || p.status != http.StatusUnauthorized || !wantsPage(r) {
+			return err
+		}
+		send(w, http.StatusUnauthorized, "text/html; charset=utf-8", []byte(page))
+		return nil
+	}
+}
 
 // signOut has a browser forget its token. Nothing makes it do that but another password for the same realm, which
 // the map offers under this user's name.

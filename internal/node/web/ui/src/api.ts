@@ -136,13 +136,30 @@ let signedIn: boolean | undefined;
 /** Whether the page shows hidden records. The first reply that tells decides that until the page is loaded again. */
 export const isSignedIn = (): boolean => signedIn === true;
 
+const signedOutElsewhere = "You have been signed out since this page was opened. Reload it.";
+/** Tells the other tabs of a sign-out, which would otherwise learn of it only at their next request. */
+const otherTabs = new BroadcastChannel("signed-out");
+otherTabs.onmessage = () => loseReader(signedOutElsewhere);
+
+let withdraw: (why: string) => void = () => {};
+
+/** Sets what takes all records off a page that has lost its token. */
+export function onSignedOut(handler: typeof withdraw): void {
+  withdraw = handler;
+}
+
+function loseReader(why: string): void {
+  showReader(false);
+  if (signedIn) withdraw(why);
+}
+
 /** Refuses a reply for another reader than the page's. A browser sends the password that was given in any tab. */
 function noteReader(hasToken: boolean): void {
   signedIn ??= hasToken;
-  showReader(signedIn && hasToken);
-  if (hasToken !== signedIn) {
-    throw new Error(`You have been signed ${hasToken ? "in" : "out"} since this page was opened. Reload it.`);
-  }
+  if (hasToken === signedIn) return showReader(hasToken);
+  const why = hasToken ? "You have been signed in since this page was opened. Reload it." : signedOutElsewhere;
+  loseReader(why);
+  throw new Error(why);
 }
 
 function showReader(hasToken: boolean): void {
@@ -158,10 +175,12 @@ export function signOut(): Promise<void> {
   return new Promise((resolve, reject) => {
     const asking = new XMLHttpRequest();
     asking.open("GET", urlOf("../sign-out"), true, "signed-out", "none");
-    asking.onloadend = () =>
-      asking.status === 204
-        ? resolve()
-        : reject(new Error("You are still signed in. Try again, or close the browser."));
+    asking.onloadend = () => {
+      if (asking.status !== 204) return reject(new Error("You are still signed in. Try again, or close the browser."));
+      otherTabs.postMessage(null);
+      loseReader("You have signed out.");
+      resolve();
+    };
     asking.send();
   });
 }
@@ -200,8 +219,9 @@ export async function request<T>(path: string, init: RequestInit = {}, parse = J
 
 async function read<T>(response: Response, init: RequestInit, parse: typeof JSON.parse): Promise<T> {
   if (response.status === 401) {
-    showReader(false);
-    throw new SignedOut(signedIn ? "Your token is no longer valid. Sign in again." : "Sign in to use this node.");
+    const why = signedIn ? "Your token is no longer valid. Sign in again." : "Sign in to use this node.";
+    loseReader(why);
+    throw new SignedOut(why);
   }
   const fresh = init.method === "POST" || init.cache === "no-store";
   if (response.ok && fresh) noteReader(response.headers.has("Tidewater-Has-Token"));

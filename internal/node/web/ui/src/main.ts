@@ -1,10 +1,14 @@
 // Routes the address to a view. All state is in the fragment, which no server logs.
 import "./style.css";
-import { isSignedIn, learnReader, request, signOut, urlOf } from "./api";
+import { isSignedIn, learnReader, onSignedOut, request, signOut, urlOf } from "./api";
 import { byId } from "./dom";
 import { messageOf } from "./format";
 import { NetworkView } from "./network";
 import { SearchView, type Trail } from "./search";
+
+// The browser has the token by now. In the address and the history, it would sign the user in again after a sign-out.
+const { username, password } = new URL(document.URL);
+if (username || password) location.replace(urlOf(location.search + location.hash));
 
 const network = new NetworkView();
 const search = new SearchView(go);
@@ -44,6 +48,7 @@ async function share(): Promise<void> {
   }
 }
 
+onSignedOut((why) => search.forget(why));
 byId("share").onclick = share;
 addEventListener("popstate", route);
 route();

@@ -96,6 +96,13 @@ export class SearchView {
     byId("results").ariaBusy = "false";
   }
 
+  /** Takes off the page all that only a token could have brought. */
+  forget(why: string): void {
+    this.suggestions.clear();
+    this.clear();
+    showNotice("failed", "Signed out", why);
+  }
+
   /** Takes off the page all that describes or acts on another search than this one. Another page of the same search stays. */
   private withdraw(fields: URLSearchParams): void {
     const search = `${new URLSearchParams(firstPageOf(fields))}`;

@@ -544,6 +544,47 @@ scenario(
   { httpCredentials: { username: "", password: nodes[0].token } },
 );
 
+test("a token in the address does not outlast a sign-out", async (t) => {
+  const page = await browser.newPage();
+  t.after(() => page.close());
+  await page.goto(`${nodes[5].url.replace("//", `//ana:${readerToken}@`)}/map/#q=buoy&collections=a0005`);
+  await page.waitForFunction((token) => !document.URL.includes(token), readerToken);
+  await shows(page, "#tally", "of 1,000");
+  const reloaded = page.waitForResponse((response) => response.request().isNavigationRequest());
+  await page.getByRole("button", { name: "Sign out" }).click();
+  assert.equal((await reloaded).status(), 401);
+});
+
+scenario(
+  "a prompt that is given up at a private node leaves a way to sign in",
+  async (page) => {
+    await page.goto(`${nodes[5].url}/map/#q=buoy`);
+    assert.match((await page.getByRole("link", { name: "Sign in" }).getAttribute("href")) ?? "", /sign-in#q=buoy$/);
+  },
+  { httpCredentials: { username: "", password: "a-wrong-answer-to-the-prompt" } },
+);
+
+test("hidden records leave the screen once its token is gone", async (t) => {
+  const properties = { datetime: "2020-01-01T00:00:00Z", title: "Tern roost", "tidewater:visibility": "own" };
+  await write(0, "POST", "bulk", JSON.stringify({ type: "Feature", id: "roost", geometry: null, properties }));
+  t.after(() => write(0, "DELETE", "items/roost"));
+  const context = await browser.newContext({ baseURL: nodes[0].url, ...withToken });
+  t.after(() => context.close());
+  const signedInTab = async () => {
+    const tab = await context.newPage();
+    await tab.goto("/sign-in#q=roost");
+    await shows(tab, "#records", "Tern roost");
+    return tab;
+  };
+  const [first, second, third] = [await signedInTab(), await signedInTab(), await signedInTab()];
+  await first.route("**/{search,changes}", (route) => route.fulfill({ status: 401, json: {} }));
+  await first.getByRole("button", { name: "CSV", exact: true }).click();
+  await shows(first, "#verdict", "Your token is no longer valid");
+  await second.getByRole("button", { name: "Sign out" }).click();
+  await shows(third, "#verdict", "You have been signed out");
+  for (const tab of [first, third]) assert.doesNotMatch(await tab.content(), /Tern roost/);
+});
+
 scenario(
   "a phone shows what hides a record beside a long title, and is not told about keys",
   async (page) => {
