@@ -279,7 +279,9 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 
 // scan is the plain twin of Search.
 func (a *archive) scan(q *query.Query, p query.Page) (result Result) {
-	position := func(h Hit) query.Position { return query.Position{Rank: h.Rank, Rest: h.Rest, Archive: ownArchive, ID: h.ID} }
+	position := func(h Hit) query.Position {
+		return query.Position{Rank: h.Rank, Rest: h.Rest, Archive: ownArchive, ID: h.ID}
+	}
 	for part, records := range a.records {
 		for doc, r := range records {
 			if a.parts[part].Deleted.Has(uint32(doc)) || !q.Match(r) {
