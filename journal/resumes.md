@@ -1,6 +1,6 @@
 # A restart within one boot
 
-**Status: current.**
+**Status: current,** but for the resume by one of two witnesses, which was [taken out](bugs/vouched-copy-beside-a-resume.md). With it went the case that this began with.
 
 ## The problem
 
@@ -25,11 +25,7 @@ The roster's version goes there too, before any member is told of it. What chang
 
 ## What is left
 
-- **`vouch` promises a little more.** Among three members, a copy that is vouched for can write by one witness while the original resumes by the other. Each hears what it would hear if it were alone, so no rule can tell.
-  The operator's word already had to exclude a running original, and now excludes one that is about to start. A note lasts 10 minutes to bound that.
 - A process that was vouched for, or is waiting out a predecessor, leaves no note.
-- A paired node resumes as a witness, but needs both witnesses to lead again. Its log is not in the trail, and `experiments/register` has no such case.
-- If a witness falls silent with its link still up, just before the restart, the note may name that one. The node then waits as before.
 - Only Linux has a folder that is known to be memory.
 
 ## Evidence

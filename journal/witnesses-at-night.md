@@ -25,6 +25,8 @@ The set now shrinks by the same handover that replaces a witness, and grows agai
 
 The usual seeds last too short a time to shrink a set. `seeds.TestEvenings` first switches members off in turn, requires that the others answer and write, and then plays the faults of six other kinds.
 
+Sets [no longer shrink to two](bugs/sets-shrank-too-far.md), and planners now read all of a set of three.
+
 ## Regions, and members that stay on
 
 Both are costs in the choice of witnesses, on which no safety rests.

@@ -8,7 +8,7 @@ FAULTS = [
     Fault("A node answers after its lease", "replication/witness/key_lease.go", "return from == nil || leased", "return true || leased"),
     Fault("A lease counts only the committed witnesses", "replication/witness/key_lease.go", "needed == 0 || now.Age(next) > now.Age(from)", "needed == 0"),
     Fault("A node's first witnesses give no lease until they are committed", "replication/witness/key_lease.go", "if more == 0 {", "if more == 0 || needed == 0 {"),
-    Fault("A node that was cut off shrinks its witnesses as it returns", "replication/witness/pledge_choice.go", "if now.Mono >= ch.shrinksFrom {", "if true {", (sim("^TestANodeThatReturnsFromALongCut"),)),
+    Fault("A node that was cut off shrinks its witnesses as it returns", "replication/witness/pledge_choice.go", "now.Mono >= ch.shrinksFrom {", "true {", (sim("^TestANodeThatReturnsFromALongCut"),)),
     Fault("Witnesses shrink without need", "replication/rules/quorums.go", "if running > WriteQuorum(witnesses) {", "if false {", (Tests("replication/rules"),)),
     Fault("The clone of a witness confirms beside its original", "replication/witness/key_overlap.go", "return su.takingOver && (", "return false && ("),
     Fault("No claim shows an earlier process's lease", "replication/witness/owner_lease.go", "return w.phase == checking &&", "return false &&"),

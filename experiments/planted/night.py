@@ -10,7 +10,7 @@ FAULTS = [
     Fault("A resume lacks another's write", TRAIL, "noted.logged <= marked.logged", "true"),
     Fault("A resume lacks a roster", TRAIL, "binary.LittleEndian.Uint64(values[trailRoster]) == rosterVersion", "true"),
     Fault("A resume goes on beside another claim", "replication/witness/owner_resume.go", "return n != nil && s.exists()", "return false && s.exists()"),
-    Fault("A resume takes either witness", "replication/witness/owner_resume.go", "range w.resumer.from.Via", "range witnesses"),
+    Fault("A start takes one of two witnesses", "replication/rules/quorums.go", "int{1, 1, 2, 2, 3, 3, 4}", "int{1, 1, 1, 2, 3, 3, 4}"),
     Fault("A note lasts for ever", RESUME, "n.age(now) < ResumeWithin &&", ""),
     Fault("An operator's word is passed on", "replication/witness/owner_resume.go", "w.evidence.vettedByOthers && !w.vouched", "w.evidence.vettedByOthers"),
     Fault("A resume needs no half", "replication/witness/roster_confirm.go", "\t\treturn po.otherHalf()\n", "\t\treturn 0\n"),

@@ -15,7 +15,7 @@ FAULTS = [
     Fault("A merge needs one other", "replication/witness/ward_merge.go", "len(others) < d.mergeQuorum(len(set))", "len(others) < 1"),
     Fault("A merge does not wait", "replication/rules/times.go", "MergeWait = ReplyTime + time.Second", "MergeWait = 0 * time.Second"),
     Fault("A planner takes any listing", "replication/vouching/vouching.go", " && !m.Edition().Before(h.Edition)", ""),
-    Fault("A planner takes one witness too few", "replication/vouching/vouching.go", "rules.ReadQuorum(len(p.Witnesses))", "max(rules.ReadQuorum(len(p.Witnesses))-1, 1)"),
+    Fault("A planner takes one witness too few", "replication/vouching/vouching.go", "p.Witnesses, ps.readQuorum(m)", "p.Witnesses, max(ps.readQuorum(m)-1, 1)"),
     Fault("A newcomer stays empty for ever", "replication/vouching/vouching.go", "ok && ps.now.Age(asOf) < manifest.Lease", "ok && manifest.Lease > 0"),
     Fault("A second admission shows a member empty", "replication/witness/ward_listing.go", "once := w.node.members()", "once := true || w.node.members()"),
     Fault("One beat shows a newcomer empty", "summary/view/newcomers.go", "need := old.Half()", "need := 1", (Tests("summary/view"),)),

@@ -3,19 +3,23 @@ package command
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/clustertest"
 )
 
-func TestAProgramRestartsWhileOneOfThreeIsOff(t *testing.T) {
+func TestAProgramRestartsWhileTwoOfFiveAreOff(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
 	}
-	c := clustertest.Start(t, 3)
+	c := clustertest.Start(t, 5)
 	restarted, other := newLedger(t, c.Nodes[0]), newLedger(t, c.Nodes[1])
 	restarted.write("before", 1)
-	c.Stop(2)
+	for _, off := range []int{3, 4} {
+		c.Stop(off)
+		time.Sleep(80 * time.Second)
+	}
 	c.Stop(0)
 	c.Launch(0)
 	restarted.write("after", 1)

@@ -35,7 +35,7 @@ func TestAnOldFolderUndoesNothingAmongThreeMembers(t *testing.T) {
 }
 
 func TestAnOperatorVouchesForADiskThatPartnersCannotConfirm(t *testing.T) {
-	if clustertest.RanVirtuallyAlone(t) {
+	if clustertest.RanVirtually(t) {
 		return
 	}
 	c := clustertest.Start(t, 3)
@@ -43,7 +43,6 @@ func TestAnOperatorVouchesForADiskThatPartnersCannotConfirm(t *testing.T) {
 	l.write("before", 1)
 	c.Stop(2)
 	c.Stop(0)
-	t.Setenv("RUNTIME_DIRECTORY", "/") // so it finds no note, as after a reboot
 	wantFailure(t, exitFailure, "not running", "vouch", "--dir", c.Folder(0))
 	c.Launch(0)
 	l.waitsFor("not heard yet: a0002.")

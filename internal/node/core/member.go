@@ -304,12 +304,6 @@ func (m *Member) Receive(sender wire.ReturnAddress, kind wire.Kind, body []byte)
 	return fmt.Errorf("message of unknown kind %d", kind)
 }
 
-// LinkDown tells the planner and the witness.
-func (m *Member) LinkDown(peer wire.MachineID) {
-	m.Planning.LinkDown(peer)
-	m.Witness.LinkDown(m.cfg.Clock(), peer)
-}
-
 func (m *Member) rosterChanged(r *roster.Roster) {
 	m.Witness.RosterChanged()
 	m.cfg.RosterChanged(r)

@@ -69,7 +69,7 @@ func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
 // are still members.
 func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
 	heard, members := w.panel.tally(witnesses, func(c *contact) bool { return c.lately(now) })
-	return heard == members || w.checkQuorum(witnesses, func(c *contact) bool { return c.lately(now) && w.panel.sure(c) })
+	return heard == members || w.panel.quorum(rules.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.panel.sure(c) })
 }
 
 func (w *Witness) stepRecovery(now clock.Instant) {
@@ -103,7 +103,7 @@ func (w *Witness) check(now clock.Instant) {
 	}
 	short, oldest := w.poller.unconfirmed(w.resumes())
 	shown := w.pledges.jointly(func(ids []wire.NodeID) bool {
-		return w.checkQuorum(ids, func(c *contact) bool { return c.shown != 0 })
+		return w.panel.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.shown != 0 })
 	})
 	if (short == 0 && shown && !w.rivalled() || w.vouched) && !w.claimed.Swap(true) {
 		w.panel.meet(now)

@@ -11,7 +11,7 @@
 //
 //	key_       One process has the key. It reads and votes only under a lease, which a successor waits out. Type HomeLease has a longer one, for its own clients.
 //	check_     At each start, a read quorum say whether the disk lacks a write or a pledge.
-//	resume     A restart within one boot can show that it has forgotten nothing, and so needs fewer.
+//	resume     A restart within one boot can show that it has forgotten nothing, and so counts itself for its roster.
 //	roster_    Enough members show that the node's roster is current.
 //	panel      Type panel has what its own witnesses have echoed, and counts their quorums.
 //	pledge_    A write quorum store each pledge before the node relies on it.

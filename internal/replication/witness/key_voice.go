@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 )
 
 // A process votes only once it knows that it is the only one with its key. It learns that from its own witnesses, which may be
@@ -16,7 +17,7 @@ import (
 // processes that could each take over, one has then been shown the other.
 func (w *Witness) holdsKey() bool {
 	return w.pledges.jointly(func(ids []wire.NodeID) bool {
-		return w.checkQuorum(ids, func(c *contact) bool { return c.claimed })
+		return w.panel.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.claimed })
 	})
 }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/replication/rules"
 )
 
 // When the owner resumes, and when it lets a successor; see resume.go.
@@ -19,19 +17,6 @@ func (w *Witness) resumes() bool {
 func (w *Witness) endsResume(s stamp) bool {
 	n := w.resumer.from
 	return n != nil && s.exists() && s.Major >= w.passed && !s.same(w.claim) && !slices.Contains(n.Claims, s.name())
-}
-
-// checkQuorum reports whether enough of some witnesses agree for the check. Of three or more it takes a read quorum even
-// from a process that resumes, which could not write with fewer.
-func (w *Witness) checkQuorum(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
-	if w.resumes() && rules.WriteQuorum(len(witnesses)) == 1 {
-		for _, via := range w.resumer.from.Via {
-			if c := w.panel.contact(via); c != nil && slices.Contains(witnesses, via) && agrees(c) {
-				return true
-			}
-		}
-	}
-	return w.panel.quorum(rules.ReadQuorum, witnesses, agrees)
 }
 
 // endResume comes just before the check passes.
@@ -59,13 +44,5 @@ func (w *Witness) keepResumeNote(now clock.Instant) error {
 	default:
 		r.giveUp()
 		return r.save(nil)
-	}
-}
-
-// LinkDown keeps the note from naming a witness that has just stopped, since this process may be the next.
-func (w *Witness) LinkDown(now clock.Instant, to wire.MachineID) {
-	if w.cfg.Runtime != nil {
-		w.panel.noteBroken(now, to)
-		w.cfg.Wake()
 	}
 }

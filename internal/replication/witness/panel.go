@@ -2,7 +2,7 @@ package witness
 
 import (
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
@@ -14,7 +14,6 @@ import (
 )
 
 // panel is the owner's witnesses, with what each has echoed to this process. It counts their quorums and paces the tells to them.
-// Only noteBroken may be called without Witness.mu.
 type panel struct {
 	cfg     *Config
 	alarm   *alarm
@@ -25,7 +24,6 @@ type panel struct {
 	contacts []*contact
 	// parted has, for each removed witness that has sent its parting, the name of the claim that it last held.
 	parted map[wire.NodeID]uint64
-	broken atomic.Pointer[brokenLink]
 }
 
 func (pn *panel) contact(id wire.NodeID) *contact {
@@ -130,6 +128,11 @@ func (pn *panel) noteHeld() {
 // heldInRegister returns when a witness last showed the register that it holds this process's claim, or zero.
 func (pn *panel) heldInRegister(c *contact) clock.Instant {
 	return pn.cfg.Courier.HeldAt(c.id, pn.claim.name())
+}
+
+// heldAt returns when a witness last showed that it holds this process's claim. One that stores writes is not asked for a lease.
+func (pn *panel) heldAt(c *contact) time.Duration {
+	return max(c.leasedAt.Mono, pn.cfg.Register.StoredAt(pn.keyOf(c)))
 }
 
 // introduce tells the register of each echo since the last call, or with all of each witness's last.

@@ -152,7 +152,7 @@ func (w *Witness) describeWait() string {
 			return fmt.Sprintf("recovering: this node's own witnesses are too few, or not known for sure, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
-	case checks && short > 0 && w.pledges.jointly(func(ids []wire.NodeID) bool { return w.checkQuorum(ids, reached) }):
+	case checks && short > 0 && w.pledges.jointly(func(ids []wire.NodeID) bool { return w.panel.quorum(rules.ReadQuorum, ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
 			"Check that they are up, and the peer port both ways", w.poller.confirmers(w.resumes())) + vouch
 	}

@@ -15,18 +15,18 @@ import (
 
 // A start is slow because a reboot and a rollback give a node the same bytes. A restart within one boot can tell: before each reply,
 // a process notes in the machine's memory how far its folder has come. A successor whose folder has come as far has forgotten
-// nothing, so it resumes, which is to say three things:
+// nothing, so it resumes, which is to say two things:
 //
 //   - It counts itself among the half that confirm its roster, as its planner does.
-//   - It needs only one of two witnesses, as its lease does. The note says which, so two processes that read one note meet there.
 //   - It is a witness of all that its predecessor was, and needs no merge.
 //
+// It needs a read quorum of its witnesses like any other, since the operator may have vouched for a copy that writes by the rest.
 // It falls back on the whole check once it meets the claim of any other process. experiments/restarts is the model.
 
 const (
 	// resumeFile holds a resumeNote, and exists only while a successor could resume.
 	resumeFile, resumeFormat = "resume", 1
-	// ResumeWithin is how long a note lasts. An operator who vouches for another copy must count a node as running for that long.
+	// ResumeWithin is how long a note lasts.
 	ResumeWithin = 10 * time.Minute
 	// mostTries is how many processes in a row may end before they have resumed.
 	mostTries = 8
@@ -37,8 +37,6 @@ type resumeNote struct {
 	resumeTerms
 	// Claims names that of the last process that passed its check, and those of its successors.
 	Claims []uint64
-	// Via is empty, or the witness that last gave a lease.
-	Via []wire.NodeID
 	// Wards are the owners that it could list, and Registers the archives for which it had caught up.
 	Wards     []wire.NodeID
 	Registers []register.Key
@@ -59,14 +57,13 @@ func (n *resumeNote) equal(o *resumeNote) bool {
 	if n == nil || o == nil {
 		return n == o
 	}
-	return n.resumeTerms == o.resumeTerms && slices.Equal(n.Claims, o.Claims) && slices.Equal(n.Via, o.Via) && slices.Equal(n.Wards, o.Wards) && slices.Equal(n.Registers, o.Registers)
+	return n.resumeTerms == o.resumeTerms && slices.Equal(n.Claims, o.Claims) && slices.Equal(n.Wards, o.Wards) && slices.Equal(n.Registers, o.Registers)
 }
 
 // resumer keeps the note. The owner says when it may resume, and when a successor could.
 type resumer struct {
 	cfg    *Config
 	member *membership
-	panel  *panel
 	notes  *notes // which it only reads
 
 	runtime vfs.FS // nil on a machine with no memory to keep a note in
@@ -137,7 +134,7 @@ func (r *resumer) renew(now clock.Instant, claim, incarnation uint64, bequeath f
 		n.Renewed = now.Wall
 	}
 	r.draft.Claims = append(r.draft.Claims[:0], claim)
-	if n.Claims, n.Via = r.draft.Claims, r.panel.lastLessor(n.Via); bequeath != nil {
+	if n.Claims = r.draft.Claims; bequeath != nil {
 		bequeath(&r.draft)
 		n.Wards, n.Registers = r.draft.Wards, r.draft.Registers
 	}
@@ -151,14 +148,12 @@ func (r *resumer) leave(n *resumeNote, incarnation uint64) error {
 }
 
 // close notes what has changed since the last Tick.
-func (r *resumer) close(phase phase) error {
+func (r *resumer) close() error {
 	if r.saved == nil {
 		return r.trail.close()
 	}
 	n := *r.saved
-	if n.Notes = *r.notes; phase == checked {
-		n.Via = r.panel.lastLessor(n.Via)
-	}
+	n.Notes = *r.notes
 	return errors.Join(r.save(&n), r.trail.close())
 }
 
@@ -169,7 +164,7 @@ func (r *resumer) save(n *resumeNote) error {
 	}
 	if n != nil {
 		kept := *n
-		kept.Claims, kept.Via, kept.Wards, kept.Registers = slices.Clone(n.Claims), slices.Clone(n.Via), slices.Clone(n.Wards), slices.Clone(n.Registers)
+		kept.Claims, kept.Wards, kept.Registers = slices.Clone(n.Claims), slices.Clone(n.Wards), slices.Clone(n.Registers)
 		if vfs.SaveCBOR(r.runtime, resumeFile, resumeFormat, &kept) == nil {
 			r.saved = &kept
 			return nil

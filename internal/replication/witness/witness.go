@@ -148,7 +148,7 @@ func newWitness(cfg Config) *Witness {
 	w.succession = succession{alarm: &w.alarm, pledges: &w.pledges, panel: &w.panel}
 	w.lessee = lessee{cfg: &w.cfg, alarm: &w.alarm, pledges: &w.pledges, panel: &w.panel, asker: asker}
 	w.outdating = outdating{alarm: &w.alarm, pledges: &w.pledges, mirrors: &w.mirrors}
-	w.resumer = resumer{cfg: &w.cfg, member: &w.member, panel: &w.panel, notes: &w.notes}
+	w.resumer = resumer{cfg: &w.cfg, member: &w.member, notes: &w.notes}
 	w.pairer = pairer{cfg: &w.cfg, member: &w.member, pledges: &w.pledges, lineage: &w.state.Lineage, request: &w.acceptance, logged: cfg.Register.Status().Stance}
 	w.evidence = evidence{cfg: &w.cfg, member: &w.member, pledges: &w.pledges, panel: &w.panel, paired: w.pairer.paired, state: &w.state.state, notes: &w.notes, marked: &w.reservation}
 	w.vouchWatch = vouchWatch{home: cfg.Home}
@@ -355,7 +355,7 @@ func (w *Witness) Close() error {
 		w.noteOriginal()
 	}
 	w.Home.stop(w.claim)
-	return errors.Join(w.noteHome(), w.noteRosterFile(), w.noteStop(), w.resumer.close(w.phase), w.mark.file.close(), w.wards.close())
+	return errors.Join(w.noteHome(), w.noteRosterFile(), w.noteStop(), w.resumer.close(), w.mark.file.close(), w.wards.close())
 }
 
 // Stats counts what a Witness has done since Open.

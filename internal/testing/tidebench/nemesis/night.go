@@ -11,8 +11,8 @@ import (
 	"tidewater/internal/local/cluster"
 )
 
-// MinNightNodes is the smallest cluster for Night, not counting its part-time members.
-const MinNightNodes = 3
+// MinNightNodes is the smallest cluster for Night, not counting its part-time members. Among three, a start needs all.
+const MinNightNodes = 4
 
 // nightRound keeps the part-time members off, and one of the others. The rest are restarted over and over, and must then be ready
 // without those. One of them has an old disk as the absent come back.
@@ -28,7 +28,7 @@ func (n *nemesis) nightRound(ctx context.Context, dice *rand.Rand, length time.D
 	if err := n.halt(syscall.SIGKILL, off...); err != nil {
 		return err
 	}
-	clock.Sleep(ctx, 12*time.Second) // a restart resumes through the witness that gave the last lease
+	clock.Sleep(ctx, 12*time.Second)
 	for _, restarted := range [][]cluster.Node{on[:1], on} {
 		if err := errors.Join(n.flap(restarted, dice.Uint64(), length/2)(nil), n.Up(ctx, n.Launcher, on, patience)); err != nil {
 			return err
