@@ -19,7 +19,7 @@ FAULTS = [
     Fault("A remote client's search does not linger", "node/permit/lease.go", "req.Linger = l.far != nil", "", (REAL,)),
     Fault("A search is released when its hold expires", "node/permit/lease.go", "l.far.Await(nil)", "", (Tests("node/permit"), REAL)),
     Fault("A remote client's search outlasts an owner's restart", "node/permit/lease.go", "min(req.Deadline, longestFarSearch)", "req.Deadline + 0", (Tests("node/permit"),)),
-    Fault("A delete does not wait for lingering records", "search/answer/handouts.go", "until = max(until, h.inherited)", "until = h.inherited", OWNER),
+    Fault("A delete does not wait for lingering records", "search/answer/handouts.go", "until = max(until, h.inherited, h.wholeHold)", "until = max(h.inherited, h.wholeHold)", OWNER),
     Fault("A crowded owner lets a record go", "search/answer/handouts.go", "\t\tuntil += ask.Linger\n", "", OWNER),
     Fault("An ask releases the one at its mark too", "search/answer/lingering.go", "held.id < of.below", "held.id <= of.below", OWNER),
     Fault("A cancel releases every ask of its planner", "search/answer/lingering.go", "(held.id == req.ID || named)", "(true || named)", OWNER),

@@ -19,6 +19,6 @@ FAULTS = [
     Fault("AwaitingWitnesses: a write that gives up succeeds", "node/core/write.go", "}\n\t\tw.endUnacknowledged(witness.ErrUnwitnessed)", "}\n\t\tw.state, _ = Ended, witness.ErrUnwitnessed", UNWITNESSED),
     Fault("AwaitingLeases: they count as known", "node/core/released_mirror.go", "ends); !known {", "ends); !known && false {"),
     Fault("Holding: leases are not waited out", "node/core/holds.go", "w.receipt.Held, w.leased)", "w.receipt.Held)"),
-    Fault("Holding: a review ends the wait for the node's searches", "node/core/holds.go", "min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))", "0"),
+    Fault("Holding: a review ends the wait for the node's searches", "node/core/holds.go", "min(w.searched, now.Mono+m.Answerer.Held(now, w.token.Seq, w.deleted...))", "0"),
     Fault("Holding: a review ends the wait for the mirror's searches", "node/core/holds.go", "min(w.receipt.Held, receipt.Held)", "0"),
 ]

@@ -124,18 +124,33 @@ func groupedProperty(aggregation string) string {
 
 // replyWithCounts sends an aggregation.
 func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result) {
-	status, b := http.StatusOK, s.appendCounts(nil, result)
-	if result.Coverage.Status == coverage.Refused {
-		status = refusalStatus(result)
-	}
-	write := func(w http.ResponseWriter, _ *http.Request) { send(w, status, jsonType, b) }
-	sendSlowly(w, s.Memory, func() {
+	status, b := s.countsReply(result)
+	write := func() {
 		if len(b) < largeReply {
-			write(w, s.http)
+			send(w, status, jsonType, b)
 		} else {
-			compress(w, s.http, s.Memory, write)
+			compress(w, s.http, s.Memory, func(w http.ResponseWriter, _ *http.Request) { send(w, status, jsonType, b) })
+		}
+	}
+	late := func() (int, []byte) {
+		withheld := result.Withheld()
+		withheld.Counts.Tables = make([]bucket.Table, len(result.Counts.Tables))
+		return s.countsReply(withheld)
+	}
+	sendSlowly(w, s.Memory, func() {
+		if status == http.StatusOK && s.TellsOfRecords() && result.Count > 0 {
+			sendHeld(w, s.http, s.lease, late, write)
+		} else {
+			write()
 		}
 	})
+}
+
+func (s *search) countsReply(result *planner.Result) (status int, body []byte) {
+	if status = http.StatusOK; result.Coverage.Status == coverage.Refused {
+		status = refusalStatus(result)
+	}
+	return status, s.appendCounts(nil, result)
 }
 
 // appendCounts appends the whole of an aggregation's reply.

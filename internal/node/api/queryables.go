@@ -97,18 +97,14 @@ func (d *described) mayOmit(name string) bool {
 
 // askForTheRest adds the properties that manifests leave out, which their archives find by reading every record. It
 // reports whether it has them all.
-func (s *server) askForTheRest(r *http.Request, d *described) bool {
-	if len(d.cut) == 0 {
-		return true
-	}
+func (s *server) askForTheRest(r *http.Request, held *permit.Lease, d *described) bool {
 	req := planner.Request{
 		Query: query.All(), Archives: query.Archives{Only: slices.Sorted(maps.Keys(d.cut))}, Aggregate: true,
 		Page:     query.Page{Count: true, Groupings: []bucket.Grouping{{Kind: bucket.Names, Limit: bucket.Names.Most()}}},
 		Deadline: ask.MaxDeadline, MaxFanout: -1, Memory: s.transit.Open(), HasToken: s.hasToken(r),
 	}
 	defer req.Memory.Release()
-	held, received := permit.NewLease(r, s.node, s.transit, s.log), port.ReceiptOf(r)
-	defer held.Close()
+	received := port.ReceiptOf(r)
 	result := s.inTurn(r, received, &req, func() planner.Result {
 		held.Start(received, &req)
 		return held.Search(context.WithoutCancel(r.Context()), req)
@@ -158,7 +154,18 @@ func (s *server) recordSchema(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	whole, properties := s.askForTheRest(r, d), object{}
+	if len(d.cut) == 0 {
+		return s.sendRecordSchema(w, r, d, true)
+	}
+	held := permit.NewLease(r, s.node, s.transit, s.log)
+	defer held.Close()
+	whole := s.askForTheRest(r, held, d)
+	sendHeld(w, r, held, refuseAsLate, func() { err = s.sendRecordSchema(w, r, d, whole) })
+	return err
+}
+
+func (s *server) sendRecordSchema(w http.ResponseWriter, r *http.Request, d *described, whole bool) error {
+	properties := object{}
 	maps.Copy(d.types, coreTypes)
 	for name, t := range d.types {
 		switch { // GDAL's integers have 32 bits, and it keeps what has no type as text

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/model/suggest"
+	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
@@ -47,10 +48,13 @@ func (s *server) suggest(w http.ResponseWriter, r *http.Request) error {
 	text := suggest.ReadText(p.first("q"))
 	req.Typed, req.Memory, req.HasToken = text.Typed, s.transit.Open(), signedIn(r)
 	defer req.Memory.Release()
+	held := permit.NewLease(r, s.node, s.transit, s.log)
+	defer held.Close()
 	var result planner.Result
 	if len(req.Typed) > 0 {
 		result = s.inTurn(r, received, &req, func() planner.Result {
-			return s.gatherWords(context.WithoutCancel(r.Context()), req, received.Whole.Add(req.Deadline))
+			held.Start(received, &req)
+			return s.gatherWords(context.WithoutCancel(r.Context()), held, req)
 		})
 	}
 	if result.Refusal != "" {
@@ -64,17 +68,21 @@ func (s *server) suggest(w http.ResponseWriter, r *http.Request) error {
 	for _, suggestion := range text.Suggestions(got.Found) {
 		reply.Suggestions = append(reply.Suggestions, schema.Suggestion{Text: suggestion})
 	}
-	return sendJSON(w, http.StatusOK, reply)
+	if len(reply.Suggestions) == 0 {
+		return sendJSON(w, http.StatusOK, reply)
+	}
+	sendHeld(w, r, held, refuseAsLate, func() { err = sendJSON(w, http.StatusOK, reply) })
+	return err
 }
 
 // gatherWords asks a sample of the archives. If none has a convincing word, a rare one may have been meant.
 // The word filters then choose further archives, round by round, until one has.
-func (s *server) gatherWords(ctx context.Context, req planner.Request, ends time.Time) planner.Result {
-	all := planner.Suggestions{Found: suggest.NewFound(req.Typed)}
+func (s *server) gatherWords(ctx context.Context, held *permit.Lease, req planner.Request) planner.Result {
+	all, ends := planner.Suggestions{Found: suggest.NewFound(req.Typed)}, time.Now().Add(req.Deadline)
 	req.Page, req.MinCoverage = query.Page{Count: true}, 0
 	round := func(q *query.Query, most int) planner.Result {
 		req.Query, req.MaxFanout, req.Deadline = q, most, max(time.Until(ends), 0)
-		result := s.node.Search(ctx, req)
+		result := held.Search(ctx, req)
 		got := result.Suggestions
 		all.Found.Add(got.Found)
 		all.Asked, all.Missing = append(all.Asked, got.Asked...), append(all.Missing, got.Missing...)

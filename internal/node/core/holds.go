@@ -55,7 +55,7 @@ func (w *Write) review() {
 	w.reviewAfter(now.Mono, 2*w.pause)
 	// Each estimate is safe by itself, and a later one may count searches for a record that was written again.
 	if w.searched > now.Mono {
-		w.searched = min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))
+		w.searched = min(w.searched, now.Mono+m.Answerer.Held(now, w.token.Seq, w.deleted...))
 	}
 	if w.registered && w.leased > now.Mono {
 		w.leased = w.ticket.Drain(w.deleted)

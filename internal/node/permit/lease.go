@@ -39,6 +39,7 @@ var errUnconfirmed = errors.New("an archive did not answer for its records")
 
 // Lease is the permit for what a search found. The owners hold back deletes of those records until it expires.
 // A reply that takes longer searches for them again, a stretch at a time, which makes the owners hold them anew.
+// What is made of records, such as their words or their counts by a value, holds all of an owner's until the reply ends.
 // For a client on another machine each hold lasts on, until that has all that was sent under it.
 type Lease struct {
 	far     *delivery.Writer // nil unless there is such a client
@@ -58,6 +59,7 @@ type Lease struct {
 	searched time.Time     // when the first began
 	asked    time.Time     // when the one began that holds the hits
 	hits     []planner.Hit
+	made     *made // nil unless the reply is made of records, and has no hits
 	// Bytes of hits[from:to] are being sent. Those before have left, and hits[from:held] are held until expires.
 	from, to, held int
 	expires        time.Time
@@ -65,6 +67,13 @@ type Lease struct {
 	ends           []int // of hits[from:to] in the part that is being sent, if known
 	sent           int   // bytes on the connection since that part began
 	begun          bool
+}
+
+// made is the last search whose result TellsOfRecords.
+type made struct {
+	request planner.Request
+	counts  planner.Counts
+	missing int
 }
 
 // release ends the lingering of one search's records, once the client has what was sent of them. Its timer starts that
@@ -86,23 +95,25 @@ func NewLease(r *http.Request, node Searcher, budget *memory.Budget, log *slog.L
 
 // Start starts the clock of the first search, and shortens its deadline by the time since it arrived.
 func (l *Lease) Start(received arrival.Receipt, req *planner.Request) {
-	if l.far != nil && !req.Aggregate {
+	if l.far != nil && (!req.Aggregate || req.TellsOfRecords()) {
 		req.Deadline = min(req.Deadline, longestFarSearch)
 	}
 	l.searched, l.deadline = time.Now(), max(req.Deadline, ask.DefaultDeadline)
 	l.asked, l.expires, l.hasToken, l.brief = l.searched, countFrom(received, req), req.HasToken, req.Page.Brief
 }
 
-// Search runs the first search.
+// Search runs the first search. Suggestions take several, which end by the same deadline.
 func (l *Lease) Search(ctx context.Context, req planner.Request) planner.Result {
 	result := l.search(ctx, req, l.expires)
-	l.atHome = !result.Coverage.UnconfirmedSince.IsZero()
+	if l.atHome = !result.Coverage.UnconfirmedSince.IsZero(); req.TellsOfRecords() {
+		l.made = &made{req, result.Counts, len(result.Coverage.Missing)}
+	}
 	return result
 }
 
 // search runs a search whose hits will not be sent after expires, unless they are held anew.
 func (l *Lease) search(ctx context.Context, req planner.Request, expires time.Time) planner.Result {
-	req.Linger = l.far != nil
+	req.Linger = l.far != nil || req.TellsOfRecords()
 	result := l.node.Search(ctx, req)
 	if result.Release != nil {
 		l.releaseAt(expires, result.Release)
@@ -116,7 +127,9 @@ func (l *Lease) releaseAt(expires time.Time, do func()) {
 		defer l.releasing.Done()
 		l.sending.Lock()
 		l.sending.Unlock() //nolint:staticcheck // it waits out a send that began in time
-		l.far.Await(nil)
+		if l.far != nil {
+			l.far.Await(nil)
+		}
 		do()
 	})
 	l.mu.Lock()
@@ -128,19 +141,22 @@ func (l *Lease) releaseAt(expires time.Time, do func()) {
 func (l *Lease) Close() {
 	switch {
 	case l.far == nil:
+		l.releaseAll()
 	case len(l.releases) == 0:
 		l.far.Unfollow(nil)
 	default:
-		l.far.Unfollow(func() {
-			for _, r := range l.releases {
-				if r.timer.Stop() {
-					r.do()
-					l.releasing.Done()
-				}
-			}
-			l.releasing.Wait()
-		})
+		l.far.Unfollow(l.releaseAll)
 	}
+}
+
+func (l *Lease) releaseAll() {
+	for _, r := range l.releases {
+		if r.timer.Stop() {
+			r.do()
+			l.releasing.Done()
+		}
+	}
+	l.releasing.Wait()
 }
 
 // Cover names the hits that the reply will send, in order.
@@ -207,11 +223,34 @@ func (l *Lease) renew() error {
 	for archive, hits := range byArchive {
 		asking.Go(func() error { return l.confirm(archive, hits, expires) })
 	}
+	if l.made != nil {
+		asking.Go(func() error { return l.recount(expires) })
+	}
 	err := asking.Wait()
 	if l.renewedAt = l.from; err == nil {
 		l.held, l.asked, l.expires = end, asked, expires
 	}
 	return err
+}
+
+// recount makes the owners hold anew what a reply was made of, and fails if a bucket has lost a match. Suggestions are too short to need it.
+func (l *Lease) recount(expires time.Time) (err error) {
+	defer bug.Contain(&err)
+	req := l.made.request
+	if !req.Aggregate {
+		return delivery.ErrWithdrawn
+	}
+	req.Deadline, req.Waited, req.Memory = l.deadline, 0, l.budget.Open()
+	defer req.Memory.Release()
+	switch result := l.search(context.Background(), req, expires); {
+	case result.Coverage.Status == coverage.Refused:
+		return errUnconfirmed
+	case result.Counts.Covers(&l.made.counts):
+		return nil
+	case len(result.Coverage.Missing) > l.made.missing:
+		return errUnconfirmed
+	}
+	return delivery.ErrWithdrawn
 }
 
 // confirm makes their owner hold hits anew.

@@ -77,7 +77,7 @@ func (m *Machine) answerDrains() {
 	})
 	m.mu.Unlock()
 	for _, d := range due {
-		reply := Message{Kind: Report, Flags: drained, Archive: d.Archive, Process: m.cfg.Process, Nonce: d.Process, Sent: d.Sent, Wait: m.cfg.Deleted(shown, d.IDs)}
+		reply := Message{Kind: Report, Flags: drained, Archive: d.Archive, Process: m.cfg.Process, Nonce: d.Process, Sent: d.Sent, Wait: m.cfg.Deleted(d.From, d.IDs)}
 		m.cfg.Link.Send(reply.Encode())
 	}
 }

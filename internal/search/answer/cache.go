@@ -15,6 +15,7 @@ const (
 type found struct {
 	payload []byte
 	handed  []uint64 // hashes of ids
+	grouped bool     // it has tables, and so hands out all records
 }
 
 // cache keeps costly replies while the store does not change, so that a storm
@@ -47,6 +48,6 @@ func (c *cache) put(request []byte, seq uint64, f found) {
 	if seq > c.seq || c.bytes+size > cacheBytes || c.entries == nil {
 		c.seq, c.entries, c.bytes = seq, map[string]found{}, 0
 	}
-	c.entries[string(request)] = found{append([]byte(nil), f.payload...), append([]uint64(nil), f.handed...)}
+	c.entries[string(request)] = found{append([]byte(nil), f.payload...), append([]uint64(nil), f.handed...), f.grouped}
 	c.bytes += size
 }

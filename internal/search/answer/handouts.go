@@ -28,8 +28,8 @@ type handouts struct {
 	mu        sync.Mutex
 	holds     holds
 	lingering lingering
-	// lastHold is when all holds have ended.
-	lastHold time.Duration
+	// lastHold is when all holds have ended, and wholeHold when those of handAll have that no planner will release.
+	lastHold, wholeHold time.Duration
 	// deletions are those that a running search may have missed, in order of registration.
 	deletions []deletion
 	// forgotten is the highest write sequence that has left deletions.
@@ -68,7 +68,7 @@ func (h *handouts) hand(ids []uint64, seq uint64, now time.Duration, j *job) boo
 	h.lingering.sweep(now)
 	h.lingering.release(j.From, &j.Work)
 	until := j.Deadline + ask.Hold
-	if j.Work.Linger && len(ids) > 0 && !j.Cancelled() && !h.lingering.add(planner{j.From, j.Work.Released.Planner}, j.ID, ids, until+ask.Linger) {
+	if j.Work.Linger && len(ids) > 0 && !j.Cancelled() && !h.lingering.add(plannerOf(j), lingerer{id: j.ID, records: ids, until: until + ask.Linger}) {
 		until += ask.Linger
 	}
 	h.holds.warm(ids)
@@ -78,6 +78,23 @@ func (h *handouts) hand(ids []uint64, seq uint64, now time.Duration, j *job) boo
 	}
 	return true
 }
+
+// handAll registers an ask whose reply is made of any number of records, such as their words or their counts by a value. It comes before
+// they are read, at write sequence seq or later, so no delete makes the ask read again. Every later one waits until the reply is released.
+func (h *handouts) handAll(seq uint64, now time.Duration, j *job) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lingering.sweep(now)
+	h.lingering.release(j.From, &j.Work)
+	switch until := j.Deadline + ask.Hold; {
+	case !j.Work.Linger || j.Cancelled():
+		h.wholeHold = max(h.wholeHold, until)
+	case !h.lingering.add(plannerOf(j), lingerer{id: j.ID, all: true, readAt: seq, until: until + ask.Linger}):
+		h.wholeHold = max(h.wholeHold, until+ask.Linger)
+	}
+}
+
+func plannerOf(j *job) planner { return planner{j.From, j.Work.Released.Planner} }
 
 // release ends the lingering of the asks that an OpCancel releases.
 func (h *handouts) release(from wire.MachineID, cancel *ask.Request) {
@@ -92,17 +109,17 @@ func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Du
 	set := idset.OfIDs(ids)
 	a.lately.note(set, now.Mono)
 	a.handouts.delete(set, seq, now.Mono)
-	return a.held(now.Mono, set)
+	return a.held(now.Mono, seq, set)
 }
 
-// Held returns how long searches may still return one of ids, which have been passed to Deleted. Like that, it asks the
+// Held returns how long searches may still return one of ids, which have been passed to Deleted with seq. Like that, it asks the
 // planners that have not released one of them, so a later call may give less.
-func (a *Answerer) Held(now clock.Instant, ids ...string) time.Duration {
-	return a.held(now.Mono, idset.OfIDs(ids))
+func (a *Answerer) Held(now clock.Instant, seq uint64, ids ...string) time.Duration {
+	return a.held(now.Mono, seq, idset.OfIDs(ids))
 }
 
-func (a *Answerer) held(now time.Duration, ids idset.Set) time.Duration {
-	until, recalls := a.handouts.end(ids, now)
+func (a *Answerer) held(now time.Duration, seq uint64, ids idset.Set) time.Duration {
+	until, recalls := a.handouts.end(ids, seq, now)
 	for _, r := range recalls {
 		a.Stats.Recalls.Add(1)
 		a.cfg.Net.Send(r.machine, wire.ForRelease, (&ask.Request{Op: ask.OpRecall, Released: ask.Released{Planner: r.process}, Asks: r.asks}).Append(nil))
@@ -123,11 +140,11 @@ func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) {
 }
 
 // end returns the time from which no search can return any of ids, which have been passed to delete, and the recalls to send.
-func (h *handouts) end(ids idset.Set, now time.Duration) (time.Duration, []recall) {
+func (h *handouts) end(ids idset.Set, seq uint64, now time.Duration) (time.Duration, []recall) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	until, recalls := h.lingering.end(ids, now)
-	until = max(until, h.inherited)
+	until, recalls := h.lingering.end(ids, seq, now)
+	until = max(until, h.inherited, h.wholeHold)
 	for _, id := range ids {
 		if until = max(until, h.holds.end(id)); id == anyHash {
 			until = max(until, h.lastHold)

@@ -48,11 +48,22 @@ type lingerer struct {
 	records  []uint64 // hashes of their ids
 	until    time.Duration
 	recallAt time.Duration // it is not recalled before then
+	// all says that it has every record that the store had at write sequence readAt or later.
+	all    bool
+	readAt uint64
+}
+
+// has reports whether it may have one of ids, which the store has lacked since a write sequence.
+func (l *lingerer) has(ids idset.Set, anyID bool, since uint64) bool {
+	if l.all {
+		return l.readAt < since
+	}
+	return anyID || ids.HasAny(l.records)
 }
 
 // add reports false if there is no room.
-func (l *lingering) add(p planner, id uint64, records []uint64, until time.Duration) bool {
-	if l.size+len(records)+askIDs > maxLingering {
+func (l *lingering) add(p planner, held lingerer) bool {
+	if l.size+len(held.records)+askIDs > maxLingering {
 		return false
 	}
 	if l.byPlanner == nil {
@@ -63,8 +74,9 @@ func (l *lingering) add(p planner, id uint64, records []uint64, until time.Durat
 		of = new(lingerers)
 		l.byPlanner[p] = of
 	}
-	of.asks = append(of.asks, lingerer{id: id, records: slices.Clone(records), until: until})
-	l.grow(len(records) + askIDs)
+	held.records = slices.Clone(held.records)
+	of.asks = append(of.asks, held)
+	l.grow(len(held.records) + askIDs)
 	return true
 }
 
@@ -119,13 +131,13 @@ type recall struct {
 }
 
 // end returns a time from which none of ids lingers, and the recalls that are due to bring that forward.
-func (l *lingering) end(ids idset.Set, now time.Duration) (until time.Duration, recalls []recall) {
+func (l *lingering) end(ids idset.Set, seq uint64, now time.Duration) (until time.Duration, recalls []recall) {
 	all := ids.HasAny([]uint64{anyHash})
 	for p, of := range l.byPlanner {
 		r := recall{planner: p}
 		for i := range of.asks {
 			held := &of.asks[i]
-			if held.until <= now || !all && !ids.HasAny(held.records) {
+			if held.until <= now || !held.has(ids, all, seq) {
 				continue
 			}
 			if until = max(until, held.until); p.process != 0 && now >= held.recallAt && len(r.asks) < ask.MaxRecalled {

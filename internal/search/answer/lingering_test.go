@@ -26,11 +26,11 @@ func TestRecordsLingerUntilTheirOwnPlannerReleasesThem(t *testing.T) {
 	}
 	b.receive(2, ask.Request{ID: 7, Op: ask.OpCancel})
 	b.receive(1, ask.Request{ID: 8, Op: ask.OpCancel})
-	if wait, all := b.delete("held"), b.Held(b.now, AnyID); wait < ask.Linger+ask.DefaultDeadline || all != wait {
+	if wait, all := b.delete("held"), b.Held(b.now, b.store.Seq(), AnyID); wait < ask.Linger+ask.DefaultDeadline || all != wait {
 		t.Errorf("before the release: wait %v, and %v for any id", wait, all)
 	}
 	b.receive(1, ask.Request{ID: 7, Op: ask.OpCancel})
-	if wait := b.Held(b.now, "held"); wait < ask.DefaultDeadline || wait > time.Second {
+	if wait := b.Held(b.now, b.store.Seq(), "held"); wait < ask.DefaultDeadline || wait > time.Second {
 		t.Errorf("after it: wait %v", wait)
 	}
 }
@@ -41,7 +41,7 @@ func TestRecordsThatFindNoRoomToLingerAreHeldForAllOfThatTime(t *testing.T) {
 	for id := range asks {
 		h.hand([]uint64{id}, 0, 0, &job{ID: id, Deadline: time.Second, Work: ask.Request{Linger: true}})
 	}
-	if until, _ := h.end([]uint64{asks - 1}, 0); h.lingering.size > maxLingering || until < ask.Linger+time.Second {
+	if until, _ := h.end([]uint64{asks - 1}, 0, 0); h.lingering.size > maxLingering || until < ask.Linger+time.Second {
 		t.Errorf("%d are kept, and the last is held until %v", h.lingering.size, until)
 	}
 	h.hand([]uint64{0}, 1, time.Minute, &job{Deadline: time.Minute, Work: ask.Request{Linger: true}})
@@ -88,15 +88,15 @@ func TestADeleteRecallsItsRecordUntilThePlannerReleasesIt(t *testing.T) {
 	b.linger(2, 10, process, "other")
 	b.linger(3, 10, ask.Released{}, "held") // a planner that cannot be recalled
 	want := []recall{{planner{1, 5}, []uint64{10, 10}}}
-	if b.delete("held"); b.Held(b.now, "held") == 0 || !reflect.DeepEqual(b.recalls, want) {
+	if b.delete("held"); b.Held(b.now, b.store.Seq(), "held") == 0 || !reflect.DeepEqual(b.recalls, want) {
 		t.Fatalf("the recalls are %v, want %v", b.recalls, want)
 	}
 	b.receive(3, ask.Request{ID: 10, Op: ask.OpCancel})
-	if b.now = b.now.Add(recallAgain); b.Held(b.now, "held") == 0 || len(b.recalls) != 2 {
+	if b.now = b.now.Add(recallAgain); b.Held(b.now, b.store.Seq(), "held") == 0 || len(b.recalls) != 2 {
 		t.Fatalf("after the first was lost, the recalls are %v", b.recalls)
 	}
 	b.receive(1, ask.Request{Op: ask.OpCancel, Released: process, Asks: []uint64{12, 10}})
-	if held, other := b.Held(b.now, "held"), b.delete("other"); held != 0 || other == 0 {
+	if held, other := b.Held(b.now, b.store.Seq(), "held"), b.delete("other"); held != 0 || other == 0 {
 		t.Errorf("after its release the record is held for %v, and another for %v", held, other)
 	}
 }

@@ -28,7 +28,7 @@ func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, erro
 	for now := start; now < j.Deadline; now = a.cfg.Clock().Mono {
 		seq := a.cfg.Store.Seq()
 		if f, cached := a.caches[a.readerOf(j)].get(j.Work.Payload, seq); cached {
-			if a.Stats.Cached.Add(1); a.handouts.hand(f.handed, seq, a.cfg.Clock().Mono, j) {
+			if a.Stats.Cached.Add(1); a.handCached(f, seq, j) {
 				s.readAt = seq
 				return f.payload, nil
 			}
@@ -37,6 +37,17 @@ func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, erro
 		}
 	}
 	return nil, store.ErrStopped
+}
+
+// handCached hands out the records of a reply that was read at a write sequence, and reports false if one may have been deleted since.
+func (a *Answerer) handCached(f found, seq uint64, j *job) bool {
+	now := a.cfg.Clock().Mono
+	if f.grouped {
+		if a.handouts.handAll(seq, now, j); a.cfg.Store.Seq() != seq {
+			return false
+		}
+	}
+	return a.handouts.hand(f.handed, seq, now, j)
 }
 
 // read runs the search into s.found, and hands its records out. It reports false if one has been deleted meanwhile.
@@ -51,6 +62,9 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 	}
 	if req.Since != nil {
 		return a.readChanges(j, &req, q, began, s)
+	}
+	if s.grouped = len(req.Page.Groupings) > 0; s.grouped {
+		a.handouts.handAll(a.cfg.Store.Seq(), began, j)
 	}
 	name, now := askName{j.From, cmp.Or(req.Resumes, j.ID)}, began
 	var page *unfinished

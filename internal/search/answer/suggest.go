@@ -13,6 +13,7 @@ func (a *Answerer) suggest(j *job, start time.Duration, s *scratch) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
+	a.handouts.handAll(a.cfg.Store.Seq(), start, j)
 	snap := a.cfg.Store.Snapshot()
 	defer snap.Release()
 	patience := a.patience(j, start, s.trip)

@@ -94,7 +94,7 @@ func (c *counter) post(member int, q *question) {
 // compose numbers a member's asks in their subjects, since a later one may be sent while an earlier is open.
 func (c *counter) compose(member int) (int, ask.Request) {
 	e := &c.members[member]
-	return member + e.asks*len(c.members), ask.Request{Op: ask.OpSearch, Payload: e.sent.payload}
+	return member + e.asks*len(c.members), ask.Request{Op: ask.OpSearch, Linger: c.Linger && c.TellsOfRecords(), Payload: e.sent.payload}
 }
 
 // settle ends the wait for an ask, and returns its member. That is nil if a later ask has taken its place.
@@ -275,4 +275,21 @@ func (c *Counts) AddArchive(archive string, count int64, groupings []bucket.Grou
 		}
 		c.ArchiveStats[archive] = tables[g].StatsFor(bucket.Key{})
 	}
+}
+
+// Covers reports whether each bucket of some earlier counts has at least as many matches in these.
+func (c *Counts) Covers(earlier *Counts) bool {
+	if len(c.Tables) != len(earlier.Tables) {
+		return false
+	}
+	for i, t := range c.Tables {
+		counts := make(map[bucket.Key]int64, len(t.Buckets))
+		for _, b := range t.Buckets {
+			counts[b.Key] = b.Count
+		}
+		if slices.ContainsFunc(earlier.Tables[i].Buckets, func(b bucket.Bucket) bool { return counts[b.Key] < b.Count }) {
+			return false
+		}
+	}
+	return true
 }

@@ -42,7 +42,7 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 		Members: len(j.roster.Members) + len(p.strangers), Eligible: p.eligible(), Missing: []coverage.Missing{},
 		AsOf: time.UnixMicro(j.start.Add(-p.oldest).Wall).UTC(),
 	}
-	if len(r.Hits) > 0 { // only records can expire
+	if len(r.Hits) > 0 || len(j.Page.Groupings) > 0 { // only records, and tables of them, can expire
 		r.covered = make([]coverage.Missing, 0, len(p.targets))
 	} else if o.overloaded {
 		c.Missing = make([]coverage.Missing, 0, c.Eligible)

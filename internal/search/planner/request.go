@@ -89,3 +89,7 @@ func (r *Request) Reader() property.Audience {
 	}
 	return property.Public
 }
+
+// TellsOfRecords reports whether the result is made of records' words or values, and not of hits. Their owners then hold back all
+// deletes: until Result.Release if the request has Linger, and otherwise until its deadline.
+func (r *Request) TellsOfRecords() bool { return len(r.Typed) > 0 || len(r.Page.Groupings) > 0 }

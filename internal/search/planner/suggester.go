@@ -59,7 +59,7 @@ func (s *suggester) step(now time.Duration) (next time.Duration, done bool) {
 }
 
 func (s *suggester) compose(member int) (int, ask.Request) {
-	return member, ask.Request{Op: ask.OpSuggest, Payload: s.payload, Bid: s.ticket.bid}
+	return member, ask.Request{Op: ask.OpSuggest, Linger: s.Linger, Payload: s.payload, Bid: s.ticket.bid}
 }
 
 func (s *suggester) wants(member int) bool { return s.members[member].pending }
@@ -80,11 +80,13 @@ func (s *suggester) onFailure(member int, why coverage.Reason) {
 	s.settle(&s.members[member].asking)
 }
 
-func (s *suggester) conclude(_ time.Duration, o *outcome, _ bool) {
+func (s *suggester) conclude(_ time.Duration, o *outcome, tooLate bool) {
 	s.prober.stop()
-	o.suggestions.Found = s.found
+	if o.suggestions.Found = s.found; tooLate {
+		o.suggestions.Found = suggest.NewFound(s.Typed)
+	}
 	for _, m := range s.members {
-		if o.suggestions.Asked = append(o.suggestions.Asked, m.archive); !m.answered {
+		if o.suggestions.Asked = append(o.suggestions.Asked, m.archive); tooLate || !m.answered {
 			o.suggestions.Missing = append(o.suggestions.Missing, coverage.Missing{Archive: m.archive, Reason: cmp.Or(m.reason, coverage.TimedOut)})
 		}
 	}

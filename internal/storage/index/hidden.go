@@ -93,6 +93,7 @@ type audiences struct {
 	last [2]*division
 }
 
+// restricted keeps its first error, until the segment is written anew. A snapshot that has missed its embargoes must answer no search.
 func (s *Segment) restricted() ([]Restriction, error) {
 	a := &s.audiences
 	a.read.Do(func() { a.runs, a.err = s.Restrictions() })
@@ -161,21 +162,21 @@ func (p Part) For(reader property.Audience, clock record.Time) (Part, error) {
 	return p, err
 }
 
-// AudienceOf returns that of a doc at a time. One that cannot be read is Own.
-func (p Part) AudienceOf(doc uint32, clock record.Time) property.Audience {
+// AudienceOf returns that of a doc at a time. No guess is safe after an error: followers are not told when a hidden record goes.
+func (p Part) AudienceOf(doc uint32, clock record.Time) (property.Audience, error) {
 	if !p.Source.Restricts() {
-		return property.Public
+		return property.Public, nil
 	}
 	if v, ok := p.Source.(*View); ok {
-		return property.AccessOf(v.records[doc]).At(clock)
+		return property.AccessOf(v.records[doc]).At(clock), nil
 	}
 	switch d, err := p.Source.divide(clock); {
 	case err != nil || d.hidden[property.Members].Has(doc):
-		return property.Own
+		return property.Own, err
 	case d.hidden[property.Public].Has(doc):
-		return property.Members
+		return property.Members, nil
 	}
-	return property.Public
+	return property.Public, nil
 }
 
 // Embargoes returns the first after a time. Those of deleted docs count too.

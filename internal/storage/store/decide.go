@@ -155,8 +155,9 @@ func (d *decision) find(i int, op Op) (had holder, unmet error) {
 		last, staged := d.ahead.records[op.id()], d.inStaged[i]
 		switch {
 		case staged.decoded != nil && staged.Seq > last.seq:
-			if had = holderOf(staged.parts()[0].AudienceOf(staged.doc, d.clock)); op.If == nil {
-				return had, nil
+			audience, err := staged.parts()[0].AudienceOf(staged.doc, d.clock)
+			if had = holderOf(audience); err != nil || op.If == nil {
+				return had, err
 			}
 			body, err := staged.seg.AppendBody(nil, staged.doc)
 			if err != nil {
@@ -169,7 +170,10 @@ func (d *decision) find(i int, op Op) (had holder, unmet error) {
 				return publicRecord, r.unmet
 			}
 			if at := d.ids.places[i]; at.live {
-				had = holderOf(d.ids.seen.parts[at.part].AudienceOf(at.doc, d.clock))
+				audience, err := d.ids.seen.parts[at.part].AudienceOf(at.doc, d.clock)
+				if had = holderOf(audience); err != nil {
+					return had, err
+				}
 			}
 			return had, d.ids.check(i, op)
 		}

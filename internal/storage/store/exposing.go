@@ -27,12 +27,18 @@ func exposing(parts []index.Part, ids []index.Key, given []property.Audience, cl
 	for i, part := range parts {
 		// A segment that cannot be read is written anew as it is mended.
 		_ = index.FindIDs([]index.Part{{Source: part.Source}}, ids, func(id, _ int, doc uint32) {
-			if given[id] > part.AudienceOf(doc, clock) {
+			if mayNarrow(part, doc, given[id], clock) {
 				found[i] = true
 			}
 		})
 	}
 	return found
+}
+
+// mayNarrow reports whether an audience is narrower than a doc's, or may be since that cannot be read.
+func mayNarrow(part index.Part, doc uint32, given property.Audience, clock record.Time) bool {
+	had, err := part.AudienceOf(doc, clock)
+	return given > had || err != nil && given != property.Public
 }
 
 // hiddenByWrites returns the parts of a draft in which some writes have hidden records. Before are its parts without those writes.
@@ -46,7 +52,7 @@ func (snap *Snapshot) hiddenByWrites(before []index.Part, writes []replacement) 
 	}
 	parts := exposing(before, ids, given, snap.clock)
 	for i, w := range writes { // one may replace another
-		if w.old.live && given[i] > snap.parts[w.old.part].AudienceOf(w.old.doc, snap.clock) {
+		if w.old.live && mayNarrow(snap.parts[w.old.part], w.old.doc, given[i], snap.clock) {
 			parts[w.old.part] = true
 		}
 		if w.onShelves && !w.old.live && given[i] != property.Public {
@@ -65,7 +71,7 @@ func (snap *Snapshot) hiddenByStaged(e *decoded, lately *latelyDeleted) (map[int
 	var given []property.Audience
 	staged, doc := index.Part{Source: e.seg.Segment}, uint32(0)
 	err := e.seg.IDs(index.Bitmap{}, func(id []byte) {
-		if audience := staged.AudienceOf(doc, snap.clock); audience != property.Public {
+		if audience, _ := staged.AudienceOf(doc, snap.clock); audience != property.Public { // it is too late to refuse, and a doubt exposes
 			ids, given = append(ids, index.NewKey(string(id))), append(given, audience)
 			lately.noteWrite(snap, string(id), audience)
 		}
