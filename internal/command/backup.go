@@ -94,7 +94,11 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		return fmt.Errorf("%w. Back it up once the node is ready, or pass --allow-stale to save what it has", backup.ErrUnchecked)
 	}
 	if err == nil {
-		if unnoted := config.NoteBackup(dir); unnoted != nil {
+		place := to + o.into
+		if absolute, err := filepath.Abs(place); err == nil && !isBucket(place) {
+			place = absolute
+		}
+		if unnoted := config.NoteBackup(dir, place); unnoted != nil {
 			fmt.Fprintf(out, "The backup is whole, but the node's metrics will not show it: %v\n", unnoted)
 		}
 	}

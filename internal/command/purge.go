@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/node/config"
 	"tidewater/internal/node/sender"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
@@ -34,7 +35,8 @@ be running. If a node is stopped, the command does the work itself. If it is als
 paired, the command then fails, since the mirror may have later deletes.
 A node also purges its shelves, for which it must be running.
 
-Purge the node first and then its mirror. Backups keep what they held.`,
+Purge the node first and then its mirror. It also removes the copies that this user's
+syncs have saved of the archive. Backups keep what they held, and it names them.`,
 		Example: "  tidewater purge --dir harbor",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			upTo := lastToForget(cmd.Context(), dir)
@@ -79,7 +81,7 @@ func runPurge(ctx context.Context, dir string, upTo uint64, givenUp sender.Noted
 			"A node also waits while its mirror lacks a write: start the mirror, or drop it. "+
 			"It waits for each shelf that is down, until that is back or retired.")
 	}).Stop()
-	saved, err := savedCopies(dir)
+	saved, err := savedCopies(f)
 	if err != nil {
 		return err
 	}
@@ -103,6 +105,14 @@ func runPurge(ctx context.Context, dir string, upTo uint64, givenUp sender.Noted
 	if hasLeft {
 		return errors.New("every record that this folder has as deleted or replaced is purged. But its member has left the alliance, " +
 			"and the archive's other machine may have later deletes: `tidewater export --dir` says where each folder ends. Delete the earlier one")
+	}
+	if len(saved) > 0 {
+		fmt.Fprintln(out, "Removed the copies that syncs had saved.")
+	}
+	for _, place := range config.BackupPlaces(dir) {
+		if isBucket(place) || !isAbsent(place) {
+			fmt.Fprintf(out, "Not purged: what was backed up to %s.\n", printable(place))
+		}
 	}
 	_, err = fmt.Fprintf(out, "No file in %s holds a record that was deleted or replaced before this command. %s made before still do.\n", dir, reminder)
 	return err

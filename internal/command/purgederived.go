@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/files/importer"
@@ -16,11 +17,12 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-// savedCopies returns the files of a node's folder in which syncs have saved what they deleted or replaced.
-func savedCopies(dir string) ([]string, error) {
-	followed, errFollowed := importer.SavedIn(filepath.Join(dir, config.SavedDir))
-	synced, errSynced := importer.SavedIn(filepath.Join(dir, ".local", "state", "tidewater")) // the packages make the folder its user's home
-	return append(followed, synced...), errors.Join(errFollowed, errSynced)
+// savedCopies returns the files in which syncs have saved what they deleted or replaced: those in a node's folder, and this user's of its archive.
+func savedCopies(f *folder) ([]string, error) {
+	followed, errFollowed := importer.SavedIn(filepath.Join(f.dir, config.SavedDir))
+	synced, errSynced := importer.SavedIn(filepath.Join(f.dir, ".local", "state", "tidewater")) // the packages make the folder its user's home
+	users, errUsers := importer.SavedFor(f.archive)
+	return slices.Concat(followed, synced, users), errors.Join(errFollowed, errSynced, errUsers)
 }
 
 func removeDurably(paths []string) error {

@@ -39,7 +39,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | An export can outlast a restore, with lost records in it | [export-outlasted-a-restore](export-outlasted-a-restore.md) |
 | A cached file can confirm its own gap | [cached-page-hid-a-row](cached-page-hid-a-row.md) |
 | A boat's copy can bring back a deleted record | [boats-copy-revived-a-record](boats-copy-revived-a-record.md) |
-| A bucket's late delete can break a backup | [late-delete-breaks-a-backup](late-delete-breaks-a-backup.md) |
+| `purge` does not reach backups | [purge-does-not-reach-backups](purge-does-not-reach-backups.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
@@ -412,6 +412,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Backups, restores and purges
 
+- [`purge` left the copies of a sync, and ids in the log](purge-left-copies-outside-the-folder.md)
+- [`purge` does not reach backups](purge-does-not-reach-backups.md)
 - [A backup in a new folder passed for the current node](a-restored-folder-passed-for-current.md)
 - [The files that were saved once did not bring a node back](a-backup-lacked-the-settings.md)
 - [`accept-loss` gave up later writes if a clock was wrong](accept-loss-went-by-the-clock.md)

@@ -92,6 +92,10 @@ func (b *backup) create(l *Load) error {
 		if err := checkRoom(dir, vfs.OS(dir).Room()); err != nil {
 			return err
 		}
+	} else if l.BackupDir != "" {
+		if err := noteFolder(dir); err != nil {
+			return err
+		}
 	}
 	file, err := os.CreateTemp(dir, fmt.Sprintf("%s-%s-*.ndjson", b.prefix, time.Now().Format("20060102-150405")))
 	b.file, b.lines = file, bufio.NewWriterSize(file, 1<<16)

@@ -6,8 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+
+	"tidewater/internal/base/vfs"
 )
 
 // ExpireSaved removes from a folder the old files in which syncs saved records.
@@ -26,6 +29,34 @@ func SavedIn(dir string) (paths []string, _ error) {
 		if strings.HasPrefix(e.Name(), backupPrefix) || strings.HasPrefix(e.Name(), replacedPrefix) {
 			paths = append(paths, filepath.Join(dir, e.Name()))
 		}
+	}
+	return paths, err
+}
+
+// folderNotes begins the name of a file in the state folder that has the path of another folder, in which this user's syncs have saved records.
+func folderNotes() string { return fmt.Sprintf("tidewater-saved-in-%d-", os.Getuid()) }
+
+// noteFolder lets SavedFor find the copies in a folder that the user has chosen.
+func noteFolder(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(vfs.OS(stateDir()), folderNotes()+sourceKey(dir, ""), []byte(dir))
+}
+
+// SavedFor returns the paths of the files in which this user's commands have saved records of an archive, in whichever folder.
+func SavedFor(archive string) (paths []string, err error) {
+	state := stateDir()
+	dirs, own := []string{state}, regexp.MustCompile(`^`+backupPrefix+regexp.QuoteMeta(archive)+`-\d{8}-\d{6}-\d+\.ndjson$`)
+	notes, _ := copiesIn(state, folderNotes())
+	for _, note := range notes {
+		dir, unread := os.ReadFile(filepath.Join(state, note.Name()))
+		dirs, err = append(dirs, string(dir)), errors.Join(err, unread)
+	}
+	for _, dir := range dirs {
+		all, unread := SavedIn(dir)
+		paths, err = append(paths, slices.DeleteFunc(all, func(path string) bool { return !own.MatchString(filepath.Base(path)) })...), errors.Join(err, unread)
 	}
 	return paths, err
 }

@@ -39,8 +39,8 @@ type requestLog struct{ *http.Request }
 
 func (r requestLog) LogValue() slog.Value {
 	path := r.URL.Path
-	if archive, _, namesRecord := strings.Cut(path, "/items/"); namesRecord {
-		path = archive + "/items/{id}"
+	if parts := strings.SplitN(path, "/", 5); len(parts) == 5 && parts[1] == "collections" { // whatever follows /collections/ARCHIVE/ROUTE/
+		path = strings.Join(parts[:4], "/") + "/{id}"
 	}
 	text := fmt.Sprintf("%.16s %.200s from %s", r.Method, path, r.RemoteAddr)
 	if behind := r.Header.Get("X-Forwarded-For"); behind != "" {

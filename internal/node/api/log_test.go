@@ -42,9 +42,11 @@ func TestTheLogDoesNotNameARecordThatWasAskedFor(t *testing.T) {
 		lines := make(stalledLog, 1)
 		s := &server{log: slog.New(slog.NewTextHandler(lines, nil))}
 		for _, status := range []int{http.StatusServiceUnavailable, http.StatusUnauthorized} {
-			s.logProblem(httptest.NewRequest(http.MethodGet, "/collections/harbor/items/plover/nest", nil), &problem{status: status})
-			if line := <-lines; !strings.Contains(line, "/collections/harbor/items/") || strings.Contains(line, "plover") {
-				t.Errorf("the line is %q", line)
+			for _, route := range []string{"/collections/harbor/items/", "/collections/harbor/thumbnails/"} {
+				s.logProblem(httptest.NewRequest(http.MethodGet, route+"plover/items/nest", nil), &problem{status: status})
+				if line := <-lines; !strings.Contains(line, route) || strings.Contains(line, "plover") {
+					t.Errorf("the line is %q", line)
+				}
 			}
 		}
 	})

@@ -109,7 +109,7 @@ func (s Source) copyTo(ctx context.Context, dst vfs.FS, files *pool, by store.Co
 		return label, nil, err
 	}
 	for _, seg := range onShelves.segments {
-		names = append(names, poolName(seg))
+		names = append(names, files.storedAs(poolName(seg)))
 	}
 	return label, names, onShelves.save(ctx, s.Shelves, files)
 }

@@ -10,7 +10,7 @@ import (
 
 // makeRoom prunes a vault in which a new backup did not fit, also of what failed ones left, and returns how many backups it has removed.
 // No new one stands in for those, so it removes none unless the latest is sound.
-func (v Vault) makeRoom(ctx context.Context, from Source, keep int) (removed int, _ error) {
+func (v Vault) makeRoom(ctx context.Context, held locked, from Source, keep int) (removed int, _ error) {
 	descent, err := witness.DescentOf(from.Data, 0)
 	if err != nil {
 		return 0, err
@@ -29,5 +29,5 @@ func (v Vault) makeRoom(ctx context.Context, from Source, keep int) (removed int
 	if err != nil {
 		return 0, fmt.Errorf("no backup is removed to make room, since the latest, %s, cannot be read: %w", latest, err)
 	}
-	return v.prune(ctx, from.Archive, descent.Writer, latest, keep)
+	return v.prune(ctx, held, from.Archive, descent.Writer, latest, keep)
 }

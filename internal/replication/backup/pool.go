@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -30,6 +31,7 @@ type Tally struct {
 // pool adds one backup's files to a poolDir. It is safe for concurrent use.
 type pool struct {
 	place Place
+	spentNames
 
 	mu    sync.Mutex
 	sizes map[string]int64
@@ -38,7 +40,8 @@ type pool struct {
 
 func openPool(ctx context.Context, place Place) (*pool, error) {
 	sizes, err := place.List(ctx, poolDir)
-	return &pool{place: place, sizes: sizes}, err
+	spent, spentErr := readSpent(ctx, place)
+	return &pool{place: place, spentNames: spent, sizes: sizes}, cmp.Or(err, spentErr)
 }
 
 // add stores a file unless it is there, and is what its name says.
@@ -75,6 +78,7 @@ func ownName(d store.Digest) string { return fmt.Sprintf(ownForm, d.Hash, d.Size
 func checked(name string, w io.Writer, fill func(io.Writer) error) (err error) {
 	var size int64
 	var fits bool
+	name = contentName(name)
 	if _, notOwn := fmt.Sscanf(name, ownForm, new([]byte), &size); notOwn == nil {
 		digester := store.NewDigester(size)
 		err = fill(io.MultiWriter(w, digester))

@@ -63,7 +63,7 @@ func (s shelved) save(ctx context.Context, host shelf.Host, to *pool) error {
 		group.Go(func() error {
 			failure := fmt.Errorf("no shelf gives the segment %s", seg.Digest)
 			for _, at := range census.Holders[seg.Digest] {
-				err := to.add(ctx, poolName(seg), seg.Size, func(w io.Writer) error {
+				err := to.add(ctx, to.storedAs(poolName(seg)), seg.Size, func(w io.Writer) error {
 					return shelf.Download(w, host, &s.Shelves[at], seg.Digest, seg.Size, stop)
 				})
 				if err == nil {
@@ -75,7 +75,7 @@ func (s shelved) save(ctx context.Context, host shelf.Host, to *pool) error {
 				failure = errors.Join(failure, census.Problems[at])
 			}
 			// An earlier backup may have it.
-			return to.add(ctx, poolName(seg), seg.Size, func(io.Writer) error { return failure })
+			return to.add(ctx, to.storedAs(poolName(seg)), seg.Size, func(io.Writer) error { return failure })
 		})
 	}
 	return group.Wait()

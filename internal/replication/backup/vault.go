@@ -28,6 +28,7 @@ import (
 //	files/...             named by their content
 //	backups/ARCHIVE@TIME  the contents of one backup, which is written after its files
 //	locks/...             of the command that is changing the vault (lock.go)
+//	spent/...             names of files that must not be used again (spent.go)
 type Vault struct{ Place }
 
 const (
@@ -83,7 +84,7 @@ func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, er
 	if added, err = v.add(ctx, held, from, o); added.Name != "" || o.Keep == 0 || !vfs.NoRoom(err) {
 		return added, err
 	}
-	removed, roomErr := v.makeRoom(ctx, from, o.Keep)
+	removed, roomErr := v.makeRoom(ctx, held, from, o.Keep)
 	if roomErr != nil {
 		return added, errors.Join(err, roomErr)
 	}
@@ -107,7 +108,7 @@ func (v Vault) add(ctx context.Context, held locked, from Source, o Options) (ad
 	}
 	// A segment is known by its checksums, so the node's disk need not give one that the vault has.
 	c.Label, c.Shelved, err = from.copyTo(ctx, small, files, store.Copier{Segment: func(name string, digest store.Digest, fill func(io.Writer) error) error {
-		stored := ownName(digest)
+		stored := files.storedAs(ownName(digest))
 		c.Files[path.Join(datadir.StoreDir, name)] = stored
 		return files.add(ctx, stored, digest.Size, fill)
 	}})
@@ -117,7 +118,7 @@ func (v Vault) add(ctx context.Context, held locked, from Source, o Options) (ad
 			return added, err
 		}
 		sum := sha256.Sum256(content)
-		c.Files[name] = fmt.Sprintf("%x", sum)
+		c.Files[name] = files.storedAs(fmt.Sprintf("%x", sum))
 		err = files.add(ctx, c.Files[name], int64(len(content)), writing(content))
 	}
 	if err == nil {
@@ -138,7 +139,7 @@ func (v Vault) add(ctx context.Context, held locked, from Source, o Options) (ad
 		return added, errors.Join(err, held.Place.Remove(context.WithoutCancel(ctx), contentsPath(c.Archive, name)))
 	}
 	if added = (Added{Label: c.Label, Tally: files.Tally, Name: name}); o.Keep > 0 {
-		if added.Removed, err = v.prune(ctx, c.Archive, descent.Writer, name, o.Keep); err != nil {
+		if added.Removed, err = v.prune(ctx, held, c.Archive, descent.Writer, name, o.Keep); err != nil {
 			err = fmt.Errorf("not all that --keep lets go is removed: %w", err)
 		}
 	}
@@ -220,10 +221,10 @@ func (v Vault) load(ctx context.Context, file string) (c contents, _ error) {
 }
 
 // poolFile matches the names that a backup gives, so that no other file is ever removed.
-var poolFile = regexp.MustCompile(`^([0-9a-f]{64}(\.seg)?|[0-9a-f]{32}-\d+\.seg)(\.tmp)?$`)
+var poolFile = regexp.MustCompile(`^([0-9a-f]{64}(\.seg)?|[0-9a-f]{32}-\d+\.seg)(\.\d+)?(\.tmp)?$`)
 
 // prune returns how many backups it has removed. It spares the one just made, and removes no file unless it can read the contents of all that stay.
-func (v Vault) prune(ctx context.Context, archive string, key ed25519.PublicKey, made string, keep int) (removed int, _ error) {
+func (v Vault) prune(ctx context.Context, held locked, archive string, key ed25519.PublicKey, made string, keep int) (removed int, _ error) {
 	left, err := listWith(ctx, v, contentsPath(archive, made))
 	if err != nil {
 		return 0, err
@@ -247,12 +248,10 @@ func (v Vault) prune(ctx context.Context, archive string, key ed25519.PublicKey,
 			}
 		}
 	}
-	for name := range files {
-		if err == nil && poolFile.MatchString(name) {
-			err = v.Remove(ctx, path.Join(poolDir, name))
-		}
+	if err != nil {
+		return removed, err
 	}
-	return removed, err
+	return removed, held.removePooled(ctx, slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !poolFile.MatchString(name) }))
 }
 
 // Latest returns the name of the backup with the latest write of the archive whose node has a key.
@@ -305,7 +304,7 @@ func (v Vault) Restore(ctx context.Context, data vfs.FS, archive, name string, s
 	if _, err := store.Verify(vfs.Sub(data, datadir.StoreDir)); err != nil {
 		return c.Label, err
 	}
-	return c.Label, shelves.restore(ctx, data, v)
+	return c.Label, shelves.restore(ctx, data, bySpares{v, c.Shelved})
 }
 
 // fetch copies a file of the pool into a data folder, and checks that it is the one that its name stands for.

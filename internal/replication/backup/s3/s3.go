@@ -29,9 +29,9 @@ type Access struct {
 	SecretKey string `toml:"secret_key"`
 }
 
-// Bucket is a backup.Place.
+// Bucket is a backup.Remote.
 type Bucket struct {
-	client       *minio.Client
+	client, once *minio.Client // the latter repeats no request
 	name, prefix string
 }
 
@@ -60,15 +60,19 @@ func open(address string, a Access, patience time.Duration) (*Bucket, error) {
 		}
 		return impatient{conn, patience}, nil
 	}
-	client, err := minio.New(u.Host, &minio.Options{
+	options := minio.Options{
 		Transport: givingUp{transport, patience},
 		Creds:     credentials.NewStaticV4(a.AccessKey, a.SecretKey, ""), Secure: u.Scheme == "https", Region: cmp.Or(a.Region, "us-east-1"),
-	})
-	if err != nil {
+	}
+	client, err := minio.New(u.Host, new(options))
+	options.MaxRetries = 1
+	once, onceErr := minio.New(u.Host, &options)
+	if err = cmp.Or(err, onceErr); err != nil {
 		return nil, err
 	}
 	client.SetS3EnableDualstack(false)
-	return &Bucket{client, name, strings.Trim(prefix, "/")}, nil
+	once.SetS3EnableDualstack(false)
+	return &Bucket{client, once, name, strings.Trim(prefix, "/")}, nil
 }
 
 func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
@@ -142,6 +146,13 @@ func (b *Bucket) Remove(ctx context.Context, name string) error {
 	ctx, end := begin(ctx)
 	defer end()
 	return b.failure(ctx, name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+}
+
+// RemoveOnce implements backup.Remote.
+func (b *Bucket) RemoveOnce(ctx context.Context, name string) error {
+	ctx, end := begin(ctx)
+	defer end()
+	return b.failure(ctx, name, b.once.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
 }
 
 func (b *Bucket) failure(ctx context.Context, name string, err error) error {
