@@ -64,7 +64,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
 | After a restore, failed hand-overs and merges can fill the sound shelves | [failed-hand-overs-filled-a-shelf](failed-hand-overs-filled-a-shelf.md) |
 | A `steward init` that is killed can leave an empty key | [killed-steward-init](killed-steward-init.md) |
-| After a fork, one absent member holds up the writes of those that return | [a-lift-waits-for-all-after-a-fork](a-lift-waits-for-all-after-a-fork.md) |
+| After a fork, seven absent or removed members hold up the writes of those that return | [a-lift-waits-for-all-after-a-fork](a-lift-waits-for-all-after-a-fork.md) |
 | After all have stopped in turn, the others depend more on the last | [notice-moved-all-to-the-last](notice-moved-all-to-the-last.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
 | A reset stops a node that restarted while it was pairing | [reset-amid-pairing](reset-amid-pairing.md) |
@@ -185,6 +185,11 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Witnesses and pledges
 
+- [Two removals left a node that was not alone with no witness](node-left-with-no-witness.md)
+- [A restart proposed dead members as witnesses](dead-members-proposed-as-witnesses.md)
+- [Sets of witnesses shrank to two, and sets of three bore no liar](sets-shrank-too-far.md)
+- [A vouched copy and a resumed original both wrote](vouched-copy-beside-a-resume.md)
+- [A superseded node filled an emptied mirror](superseded-node-filled-a-mirror.md)
 - [Notice moved every ward to the last members to stop](notice-moved-all-to-the-last.md)
 - [After a fork, a lift waits for every member](a-lift-waits-for-all-after-a-fork.md)
 - [Amid an upgrade, witnesses closed a running member for good](an-upgrade-closed-a-running-member.md)
