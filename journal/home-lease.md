@@ -40,7 +40,7 @@ A node with no mirror already stored a write before its round, so a queued write
 | Where is the debt? | In the folder and in the claim. The claim's list of witnesses was empty, and 0.5.0 signs, stores and echoes it unread | A new stamp, which would need all witnesses upgraded before the node could start |
 | When the debt grows? | The claim is signed again under the same incarnation. A witness keeps the first that it gets, and one that held the creditor's gets the later | A new incarnation, which begins the check again and voids a `vouch` |
 | How is it paid? | By the monotonic clock, noted each minute | A date. One wrong clock would then bring back a deleted record. The price is that a machine which runs 8 hours a day pays 7 days in 3 weeks |
-| What does `vouch` owe? | What the witnesses show. Until a claim quorum has been heard, deletes wait; if no witness can know, it owes its own setting | Always owing. The usual `vouch` is an office that has rebooted while a partner is off, which would have cost it a week of deletes |
+| What does `vouch` owe? | What the witnesses show. Until a claim quorum of those witnesses has been heard, deletes wait; if no witness can know, it owes its own setting | Always owing. The usual `vouch` is an office that has rebooted while a partner is off, which would have cost it a week of deletes |
 | What stops a successor of 0.5.0? | Witnesses refuse its claim, unless it has seen the holder end. So a node takes no home lease while any of its witnesses is of 0.5.0 | Only a new format of the folder, which a snapshot from before the upgrade does not have. We have that too |
 | What is a physical machine? | No hypervisor flag on x86, and one shared address of a PCI card that its maker assigned | Equal sets of addresses: a card whose driver is late would cost a week. The DMI id needs root |
 | And a pair? | No home lease, and none is formed while there is a debt. So the register needs no rule | |
@@ -66,6 +66,6 @@ A history of 10 real nodes under faults, with 1,009 queued writes and 240 unconf
 - **A restart while cut off ends the service,** even within one boot. The resume note shows that the folder is current, and could carry the home lease over. But the node would then answer and queue before its check, which no state allows, and which is not modelled.
 - **A boot while cut off** needs the operator's word each time. Trusting the disk would return deleted records after a rollback.
 - **No physical machine was at hand.** The test reads a made-up `/sys`. Machines with ARM processors, and macOS, count as virtual. On macOS the folder's lock passes for proof of an end, as it does for the 10 s lease.
-- **The known limits of the 10 s lease now last as long as the home lease,** in marked answers: clocks that a hypervisor has stopped, a clone of memory, and a wrongly vouched copy that replaces a witness it has never heard.
+- **The known limits of the 10 s lease now last as long as the home lease,** in marked answers: clocks that a hypervisor has stopped, and a clone of memory.
 - **A stale debt can come back.** A claim shows the debt of its start for as long as its process runs, so a folder that is restored from before that start owes it again. `--ended` clears it.
 - **`status` forgets the queue's count at a restart.** The writes stay, and the start's own round covers them.

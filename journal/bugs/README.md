@@ -887,3 +887,10 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A purge that found no room added a log at each start](purge-added-a-log-at-each-start.md)
 - [PostgreSQL, buckets, GeoParquet and systemd did not do what was assumed](outside-assumptions.md)
 - [A copied link to a private node's map gave "No answer"](copied-link-at-a-private-node.md)
+- [A queued write that got a 410 came back](given-up-write-returned.md)
+- [The fate of a write was 410 where the node could not tell, and 503 where it could](fate-was-410-for-a-kept-write.md)
+- [A debt ended unpaid in four ways](debts-ended-unpaid.md)
+- [A slow listing outlasted both leases](slow-listing-outlasted-both-leases.md)
+- [A node that owed a home lease applied no delete of a followed source](owing-node-stopped-a-sources-deletes.md)
+- [Counts and suggestions gave a record's text after its delete](counts-and-suggestions-outlasted-a-delete.md)
+- [After read errors at a start, followers were not told of a delete](unread-audience-hid-a-delete.md)

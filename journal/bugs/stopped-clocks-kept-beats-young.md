@@ -24,3 +24,6 @@ A machine's lease on its own archive still goes by its own clocks alone.
 
 **Test.** `sim.TestAPlannerWhoseClocksStoodStillRulesNobodyOutByOldBeats` and `gossip.TestALiarAmongFewNeighboursOfAWrongClockCannotMakeAnOldBeatYoung`. No test stops a real machine's clocks.
 `gossip.TestKnownFastOwnerBehindALiar` and `sim.TestKnownLeaseOfAMachineWhoseClocksStoodStill` have what remains.
+
+**Why a date cannot cure the home lease (K330).** A node answers under that only while it hears too few others, perhaps none. One whose clocks stood still for a week and one that has run for a second then have the same state and the same input.
+Any rule that refuses the first refuses the second, so the only cure is `home_lease = "0"`. That is the default of a virtual machine, unless its member is part-time. For the lease of 10 s a date would help, at a round trip for each read of the own archive. That has not been built.
