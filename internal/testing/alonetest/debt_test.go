@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/testing/clustertest"
 )
@@ -36,7 +37,31 @@ func TestANewKeyWithNoDataOwesTheEarlierKeysHomeLease(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
 	}
-	c := clustertest.Start(t, 3)
+	deletes := replaceKey(t, "10m")
+	if status := deletes("pier0"); status != 503 {
+		t.Fatal("at first a delete gets", status)
+	}
+	time.Sleep(11 * time.Minute)
+	if status := deletes("pier1"); status != 204 {
+		t.Fatal("in the end a delete gets", status)
+	}
+}
+
+// This is expected to fail, as docs/known-issues.md says.
+func TestKnownNewKeyWithAShorterHomeLease(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	if replaceKey(t, "0s")("pier0") != 204 {
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
+	}
+	t.Log("fails as expected: a delete is acknowledged within the earlier key's home lease")
+}
+
+// replaceKey gives an archive with a home lease of ten minutes a new node, which has pier0 and pier1. It returns the status of a delete there.
+func replaceKey(t *testing.T, homeLease string) (deletes func(id string) int) {
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Adjust: func(_ int, s *config.Settings) { withHomeLease(s) }})
+	c.Up()
 	c.Stop(2)
 	n, folder := c.Nodes[2], c.Folder(2)
 	clustertest.MustRun(t, "steward", "remove", "--dir", c.Dir, n.Archive, "--url", c.Nodes[0].URL)
@@ -45,21 +70,16 @@ func TestANewKeyWithNoDataOwesTheEarlierKeysHomeLease(t *testing.T) {
 	clustertest.MustRun(t, "steward", "admit", "--dir", c.Dir, filepath.Join(folder, "card.json"), "--url", c.Nodes[0].URL)
 	rewrite(t, filepath.Join(c.Dir, "roster.pem"), filepath.Join(folder, "roster.pem"), "%s")
 	settings := filepath.Join(folder, config.SettingsFile)
-	rewrite(t, settings, settings, "home_lease = \"10m\"\n%s")
+	rewrite(t, settings, settings, "home_lease = '"+homeLease+"'\n%s")
 	token, err := os.ReadFile(filepath.Join(folder, "write.token"))
 	clustertest.Check(t, err)
 	n.Token = strings.TrimSpace(string(token))
 	c.Up()
 	clustertest.WriteSites(t, n, clustertest.Sites("pier", 1, 2, ""))
-	wantDelete := func(want int, id string) {
-		t.Helper()
-		if status, reply := clustertest.Request(t, "DELETE", n.URL+"/collections/"+n.Archive+"/items/"+id, n.Token, ""); status != want {
-			t.Fatalf("got %d, and not %d: %s", status, want, reply)
-		}
+	return func(id string) int {
+		status, _ := clustertest.Request(t, "DELETE", n.URL+"/collections/"+n.Archive+"/items/"+id, n.Token, "")
+		return status
 	}
-	wantDelete(503, "pier0")
-	time.Sleep(11 * time.Minute)
-	wantDelete(204, "pier1")
 }
 
 // rewrite puts the text of one file into another, by a format.

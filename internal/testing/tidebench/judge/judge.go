@@ -171,7 +171,8 @@ func (j *judge) write(w *history.Write) {
 // queued judges a 202, and the write's fate. Until that is known the write counts like one that had a 503.
 func (j *judge) queued(w *history.Write) {
 	j.expect(Writes, &w.Call, w.MayQueue && w.Token != "" && !j.Mirrors, "a write was queued unasked, with no token, or beside a mirror")
-	if !j.expect(Heals, &w.Call, w.Fate != nil && (w.Fate.OK() || w.Fate.Status == 410), "the fate of a queued write stayed unknown: %+v", w.Fate) {
+	untold := w.Fate != nil && w.Fate.Status == 409 && j.rekeyed(w.Node, w.Sent, w.Fate.Done) // a new key forgets who made the writes
+	if !j.expect(Heals, &w.Call, untold || w.Fate != nil && (w.Fate.OK() || w.Fate.Status == 410), "the fate of a queued write stayed unknown: %+v", w.Fate) {
 		return
 	}
 	j.count("queued writes' fates", w.Fate)
