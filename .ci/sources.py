@@ -182,7 +182,7 @@ def set_up() -> None:
     follow("frail", "SELECT id, date, lon, lat, 1 / divisor AS depth FROM frail")
     follow("writer", "SELECT nextval('counter') AS id")
     sql("CREATE SEQUENCE counter; CREATE TABLE large (LIKE log); CREATE INDEX ON large (changed)")
-    follow("large", "SELECT * FROM large", "changed_column = 'changed'\nid_prefix = 'large-'\ntime = 'time'")
+    follow("large", "SELECT * FROM large", "changed_column = 'changed'\nid_prefix = 'large-'\ntime = 'time'\nvisibility = 'public'")
     sql("CREATE TABLE raw (id int, date date DEFAULT '2020-01-01', one json, many json[]); INSERT INTO raw (id, one) VALUES "
         + ", ".join(f"({n}, '{text}')" for n, text in enumerate(RAW)) + r"; UPDATE raw SET many = ARRAY[E'{\r\n\"a\": 4}'::json]")
     follow("raw", "SELECT * FROM raw; -- it's all", "id_prefix = 'raw'")

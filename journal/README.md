@@ -92,6 +92,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [orders](orders.md) | Sorting by a property or by distance, and a property's figures for each group |
 | [hidden](hidden.md) | Records that not everyone may see |
 | [held-back](held-back.md) | Holding back new rows, in place of guessing which is a hidden record |
+| [guards-fail-closed](guards-fail-closed.md) | A first import says who may see it, and a guard follows its rows |
 | [changes-that-concern](changes-that-concern.md) | Whom a follower need not ask |
 | [shared-finds](shared-finds.md) | Writes that share their calls to shelves, and what else a write costs |
 | [changes](changes.md) | What changed, and forwarding it |

@@ -19,7 +19,7 @@ Once a source has had a record hidden by its own value, a new row takes that val
 | Data of 0.5.0 | Each reign reads the hidden records written since the last survey, before its first write | Once at the upgrade: a mirror of 0.5.0 may lead afterwards |
 | Does a blank cell mean public? | Only in the import that first hides a row | Always: emptying the column of a table with no ids would publish it. Never: the first import would depend on where its batches end |
 | A row that moves to another source | The store's list of the gone says that its id was hidden | The command's notes, which another user lacks |
-| A file that moves, and so gets another source | The new one takes on the guard if half of its rows are the old one's | Nothing: an edit in the same step would be public |
+| A file that moves, and so gets another source | The new one takes on the guard, as [a later entry](guards-fail-closed.md) says | Nothing: an edit in the same step would be public |
 
 ## What went wrong on the way
 

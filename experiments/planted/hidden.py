@@ -30,7 +30,7 @@ FAULTS = [
     Fault("Guard: a hiding is not noted", "node/api/sourceguard.go", "op.Record != nil && op.Record.HasAccess {", "false {", GUARDS),
     Fault("Guard: the records of 0.5.0 are not read", "node/api/sourceguard.go", "err == nil && !allPublic(snap, nil) {", "false {", GUARDS),
     Fault("Guard: a purge forgets the hidden ids", "storage/store/purge.go", "next.past.purged = purged", "next.past.purged = purged[:0]", GUARDS),
-    Fault("Guard: a hidden row leaves a node of 0.5.0", "files/importer/guard.go", "hides || p.hasNotes", "hides && p.hasNotes", (Tests("testing/sourcetest", "TestNoHiddenRowLeaves"),)),
+    Fault("Guard: a hidden row leaves a node of 0.5.0", "files/importer/guard.go", "p.archiveHides || len(p.notesOf", "p.archiveHides && len(p.notesOf", (Tests("testing/sourcetest", "TestNoHiddenRowLeaves"),)),
     Fault("Guard: a boat's word counts", "node/api/sourceforward.go", "sources.Write.HeldBackFromSender", "sources.Write.HeldBack", GUARDS),
     Fault("Guard: a hiding passes for holding back", "model/sources/write.go", "return wishes{own: value.Str}", "return wishes{own: value.Str, held: is.held}", GUARDS),
 ]

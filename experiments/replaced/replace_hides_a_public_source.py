@@ -16,7 +16,7 @@ def scene(root):
     up([node])
     ids = ["s%d" % i for i in range(200)]
     node.load("--source", "drafts", "--visibility", "own", save(root, "drafts.csv", table(["d1", "d2"], "draft")))
-    node.load("--source", "survey", save(root, "survey.csv", table(ids, "sounding")))
+    node.load("--source", "survey", "--visibility", "public", save(root, "survey.csv", table(ids, "sounding")))
     path = save(root, "survey.csv", table(ids, "sounding") + "d1,2023-04-02,37.5,-76.25,final\n")
     for _ in range(2):
         node.load("--source", "survey", "--replace", path)

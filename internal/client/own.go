@@ -23,6 +23,9 @@ func (c Client) Import(ctx context.Context, archive string, lines []byte, access
 			options.Set(name, "true")
 		}
 	}
+	if intent.KnowsGuards {
+		options.Set("unguarded", strconv.FormatBool(intent.Unguarded))
+	}
 	for name, value := range map[string]string{"visibility": access.Visibility, "embargo_until": access.Embargo, "since": intent.Since} {
 		if value != "" { // a node of an earlier release refuses it, and so publishes nothing
 			options.Set(name, value)

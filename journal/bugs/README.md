@@ -540,6 +540,16 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Hidden records
 
+- [A file that was moved, merged or saved anew lost its guard](moved-file-lost-its-guard.md)
+- [A source's setting went with its last record](setting-went-with-the-last-record.md)
+- [A boat with a new key got past the shore's guard](new-key-dropped-the-shores-guard.md)
+- [A hidden photograph had a public twin](hidden-photograph-had-a-public-twin.md)
+- [A deleted hidden record with no source held back no row](record-with-no-source-held-back-no-row.md)
+- [A delete went on without the notes that guard its rows](delete-outran-its-notes.md)
+- [The command of 0.5.0 hid most of a first import](old-command-hid-most-of-an-import.md)
+- [`publish` showed a record that was hidden on purpose under 0.5.0](publish-showed-what-was-hidden-under-050.md)
+- [0.5.0 dropped the hidden ids that a purge had kept](old-release-dropped-the-ids-of-a-purge.md)
+- [A photograph in the bin of Windows was published again](recycled-photograph-was-published.md)
 - [A hidden photograph was published under another path](hidden-photograph-under-another-path.md)
 - [The log named a purged record](log-named-a-purged-record.md)
 - [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md)

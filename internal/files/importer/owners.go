@@ -45,7 +45,7 @@ func (p *plan) giveBack(ctx context.Context, b *datafile.Batch, kept []string) e
 	return err
 }
 
-// giveTo also restores the setting of a source that lost it with its last record. That needs a record, so it follows the first.
+// giveTo also restores the setting of a source that lost it with its last record under 0.6.0. A node of that release takes it only beside a record.
 func (p *plan) giveTo(ctx context.Context, o datafile.Owner, ids []string) error {
 	if emptied, err := p.wasEmptied(ctx, o); err != nil {
 		return err
@@ -53,7 +53,7 @@ func (p *plan) giveTo(ctx context.Context, o datafile.Owner, ids []string) error
 		return p.move(ctx, ids, o.Source)
 	}
 	first := min(1, len(ids))
-	for _, part := range [][]string{ids[:first], ids[first:]} { // the first may have been deleted meanwhile
+	for _, part := range [][]string{nil, ids[:first], ids[first:]} { // the first may have been deleted meanwhile
 		if err := p.move(ctx, part, o.Source); err != nil {
 			return err
 		}

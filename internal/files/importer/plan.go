@@ -48,10 +48,7 @@ type plan struct {
 	inherited sources.Access
 	// putOff says that the file has not been compared, since most first loads never need that.
 	putOff bool
-	// former is the source that has most of the rows of a first load, if any.
-	former string
-	// unguarded says that the source held back no new rows when the load began.
-	unguarded bool
+	guarding
 	// emptied has the answers of wasEmptied, by source.
 	emptied  sync.Map
 	unloaded datafile.Wishes

@@ -12,69 +12,126 @@ import (
 
 	"tidewater/internal/client"
 	"tidewater/internal/files/datafile"
+	"tidewater/internal/files/idtable"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
 
-// A source gets another name when its file moves, or its archive is exported and imported. Its setting stays with the old name.
+// Rows change their source when their file is moved, merged or copied over another, or their archive is exported and imported.
+// What hid them stays with the old source, and must pass to the new one before that takes a row which may be an edit of a hidden one.
 
-// sampledRow is what inheritSetting knows of one.
-type sampledRow struct {
-	id     string
+// newRow is one that its source has no record of.
+type newRow struct {
 	span   record.Span
 	stated sources.Access
 }
 
-// inheritSetting is for the first load of a source. If it has the rows of another that was hidden, it is refused until it says who may see
-// its new rows. If it has no others, it takes that setting for later ones. If most of its rows are one source's, that is its former name.
+// takeover is what other sources have of the new rows of a load.
+type takeover struct {
+	rows, known int
+	// formers are those sources.
+	formers map[string]bool
+	// hidden counts the known rows by how their records are hidden, and setting is the strictest of their sources', which setBy has.
+	// Neither has a field of which the load or the row says anything.
+	hidden  map[sources.Access]int
+	setting sources.Access
+	setBy   string
+}
+
+// inheritSetting finds the sources that have some of the file's rows. If one is hidden, the load is refused until it says who may see
+// its other new rows. If it is the first and has no others, it takes that setting for later ones.
 func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
-	given := p.to.Access
-	if !p.isFirst || p.IsSavedCopy {
-		return nil, nil
-	}
-	if hides, err := p.to.hasAny(ctx, client.Selection{All: true, Search: client.Search{Filter: sources.MayBeHidden}}); err != nil || !hides {
+	hasNoNewRow := p.rows != nil && len(p.renamed) == 0 && p.shared == p.rows.Summary.Records
+	if err := p.learnOfHidden(ctx); err != nil || p.IsSavedCopy || !p.othersHide || hasNoNewRow {
 		return nil, err
 	}
 	if err := p.compareIfPutOff(ctx); err != nil {
 		return nil, err
 	}
-	rows, err := p.sampleRows(ctx)
+	t, err := p.findTakeover(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var setting sources.Access
-	var former string
-	shares := map[string]int{}
-	known, hidden, now := 0, map[sources.Access]int{}, surelyPast()
-	err = p.to.fetch(ctx, client.Selection{Whole: true}, slices.Collect(maps.Keys(rows)), func(part []sources.Listed) {
-		for _, held := range part {
-			r := rows[held.ID]
-			if sources.Of(held.Record) == "" || datafile.SpanOf(gjson.ParseBytes(held.Record)) != r.span {
-				continue
-			}
-			known, former = known+1, sources.Of(held.Record)
-			if shares[former]++; shares[former]*2 >= len(rows) {
-				p.former = former
-			}
-			hidden[unsaid(sources.Stated(held.Record).Hiding(now), given, r.stated)]++
-			setting = setting.Stricter(unsaid(sources.SettingOf(held.Record).Hiding(now), given, r.stated))
-		}
-	})
-	allHidden := hidden[sources.Access{}] == 0
-	if allHidden && known > 1 && setting == (sources.Access{}) { // an export has made it each record's own
-		for hides := range hidden {
-			setting = setting.Stricter(hides)
+	p.formers = slices.Sorted(maps.Keys(t.formers))
+	allHidden := t.hidden[sources.Access{}] == 0
+	if p.isFirst && allHidden && t.known > 1 && t.setting == (sources.Access{}) { // an export has made it each record's own
+		for hides := range t.hidden {
+			t.setting, t.setBy = t.setting.Stricter(hides), p.formers[0]
 		}
 	}
 	switch {
-	case err != nil || setting == (sources.Access{}):
-	case known < len(rows):
-		why = fmt.Errorf("some of its rows are hidden records of the source %.80q, and this source has no setting, so its new rows would be public. "+
-			"Say who may see them: %s", former, flagsFor(setting))
-	case allHidden:
-		p.inherited = setting
+	case t.setting == (sources.Access{}):
+	case t.known < t.rows:
+		why = fmt.Errorf("some of its rows are hidden records of the source %.80q, and its other new rows could be public. "+
+			"Say who may see them: %s", t.setBy, flagsFor(t.setting))
+	case allHidden && p.isFirst:
+		p.inherited = t.setting
 	}
-	return why, err
+	return why, nil
+}
+
+// findTakeover looks up every new row, by the id that it would be stored under.
+func (p *plan) findTakeover(ctx context.Context) (*takeover, error) {
+	t := &takeover{formers: map[string]bool{}, hidden: map[sources.Access]int{}}
+	rows, now := map[string]newRow{}, surelyPast()
+	var spots spotSample
+	var errFetch error
+	var own idtable.Table // since plan.stored has ids of other sources too
+	defer own.Close()
+	if p.held > 0 {
+		if err := p.to.List(ctx, p.own(), func(held sources.Listed) {
+			_, err := own.Add(held.ID, 1, 0)
+			errFetch = cmp.Or(errFetch, err)
+		}); err != nil {
+			return nil, err
+		}
+	}
+	lookUp := func() {
+		t.rows += len(rows)
+		errFetch = p.to.fetch(ctx, client.Selection{Whole: true}, slices.Collect(maps.Keys(rows)), func(part []sources.Listed) {
+			for _, held := range part {
+				r, source := rows[held.ID], sources.Of(held.Record)
+				sameTime := datafile.SpanOf(gjson.ParseBytes(held.Record)) == r.span
+				if source == p.load.Source { // a part is not compared first
+					t.rows--
+				} else if source != "" && sameTime {
+					t.add(held.Record, now, p.to.Access, r.stated)
+				} else if source != "" && p.load.Replace {
+					t.formers[source] = true
+				}
+			}
+		})
+		clear(rows)
+	}
+	c, err := p.read(ctx, func(_ *datafile.Row, f *datafile.Feature) {
+		id := cmp.Or(p.renamed[f.ID], f.ID)
+		if f.Err != nil || errFetch != nil || own.Has(id) {
+			return
+		}
+		rec := f.Parsed()
+		spots.add(rec)
+		if rows[id] = (newRow{datafile.SpanOf(rec), sources.Stated([]byte(rec.Raw))}); len(rows) == idsPerSearch {
+			lookUp()
+		}
+	})
+	if err = cmp.Or(err, errFetch, c.Close()); err == nil {
+		lookUp()
+		err = errFetch
+	}
+	if err == nil && p.isFirst && len(t.formers) == 0 {
+		err = spots.findSources(ctx, p.to, t.formers)
+	}
+	return t, err
+}
+
+// add takes the stored record of a row.
+func (t *takeover) add(stored []byte, now record.Time, given, stated sources.Access) {
+	source := sources.Of(stored)
+	t.known, t.formers[source] = t.known+1, true
+	t.hidden[unsaid(sources.Stated(stored).Hiding(now), given, stated)]++
+	if setting := t.setting.Stricter(unsaid(sources.SettingOf(stored).Hiding(now), given, stated)); setting != t.setting {
+		t.setting, t.setBy = setting, source
+	}
 }
 
 // unsaid returns the fields of which neither an import nor a row says anything.
@@ -97,28 +154,4 @@ func flagsFor(setting sources.Access) string {
 		flags = append(flags, fmt.Sprintf("--embargo-until %s (or %s)", setting.Embargo, sources.NoEmbargo))
 	}
 	return strings.Join(flags, " and ")
-}
-
-// sampleRows returns rows from all over the file, by the ids that they would be stored under.
-func (p *plan) sampleRows(ctx context.Context) (map[string]sampledRow, error) {
-	var sample []sampledRow
-	seen, step := 0, 1
-	c, err := p.read(ctx, func(_ *datafile.Row, f *datafile.Feature) {
-		if seen++; f.Err != nil || seen%step != 0 {
-			return
-		}
-		rec := f.Parsed()
-		sample = append(sample, sampledRow{cmp.Or(p.renamed[f.ID], f.ID), datafile.SpanOf(rec), sources.Stated([]byte(rec.Raw))})
-		if len(sample) == idsPerSearch {
-			for i := range len(sample) / 2 {
-				sample[i] = sample[2*i+1]
-			}
-			sample, step = sample[:len(sample)/2], 2*step
-		}
-	})
-	rows := map[string]sampledRow{}
-	for _, r := range sample {
-		rows[r.id] = r
-	}
-	return rows, cmp.Or(err, c.Close())
 }

@@ -33,6 +33,8 @@ type Uploader struct {
 	limit sizeLimit
 	// keeps is set once the node has shown that it knows Intent.Keep.
 	keeps atomic.Value
+	// hasGuards is set once it has shown that it knows Intent.Unguarded.
+	hasGuards atomic.Value
 }
 
 // Connect learns the node's archive. It does not wait for a node that is not there.
@@ -83,6 +85,7 @@ func (u *Uploader) importOnce(ctx context.Context, lines []byte, intent sources.
 			intent.Keep, intent.Restores = false, false
 		}
 	}
+	intent.KnowsGuards = u.hasGuards.Load() != nil
 	return u.Node.Import(ctx, u.Archive, lines, u.Access, intent)
 }
 

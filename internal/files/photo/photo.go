@@ -60,7 +60,18 @@ func IsJPEG(name string) bool {
 	return extension == ".jpg" || extension == ".jpeg"
 }
 
-// List passes over names that begin with a dot. It fails if any part cannot be listed, since a sync would delete its records.
+// systemFolders are where Windows and file servers keep deleted files, old versions and previews.
+var systemFolders = []string{
+	"$RECYCLE.BIN", "RECYCLER", "System Volume Information", "#recycle", "#snapshot", "@eaDir", "@Recycle", "@Recently-Snapshot",
+	"~snapshot", "~snapsht", "Network Trash Folder", "lost+found", "DfsrPrivate", "__MACOSX",
+}
+
+func isPassedOver(name string) bool {
+	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "@GMT-") || // as Samba names its shadow copies
+		slices.ContainsFunc(systemFolders, func(folder string) bool { return strings.EqualFold(name, folder) })
+}
+
+// List passes over bins, snapshots and names that begin with a dot. It fails if any part cannot be listed, since a sync would delete its records.
 func List(path string) (*Folder, error) {
 	f, version := &Folder{Path: path, dir: path}, xxh3.New()
 	root := path + string(filepath.Separator) // which follows a link
@@ -68,7 +79,7 @@ func List(path string) (*Folder, error) {
 		f.dir, root = filepath.Dir(path), path
 	}
 	err := filepath.WalkDir(root, func(at string, entry fs.DirEntry, err error) error {
-		hidden := at != root && strings.HasPrefix(filepath.Base(at), ".")
+		hidden := at != root && isPassedOver(filepath.Base(at))
 		if hidden && entry.IsDir() {
 			return fs.SkipDir
 		} else if err != nil {

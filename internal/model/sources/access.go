@@ -218,12 +218,17 @@ func (r rule) carried(p wishes) wishes { return wishes{own: r.holds(p)} }
 
 // accessIn returns the values of the properties that IsAccess names. Of a name that a record of 0.4.0 has twice, it takes the stricter.
 func accessIn(feature []byte) map[string]string {
-	values := map[string]string{}
-	for name, value := range gjson.GetBytes(feature, "properties").ForEach {
+	values, properties := map[string]string{}, gjson.GetBytes(feature, "properties")
+	for name, value := range properties.ForEach {
 		for _, r := range rules {
 			if value.Type != gjson.Null && (slices.Contains(r.names(), name.Str) || name.Str == r.heldMark) {
 				values[name.Str] = r.stricter(values[name.Str], cmp.Or(value.Str, value.Raw))
 			}
+		}
+	}
+	for _, r := range rules {
+		if held := values[r.heldMark]; held != "" && held == values[r.name] && r.isUnsealed(properties) {
+			values[r.heldMark] = r.lifted // which holds nothing back, and goes at the next settle
 		}
 	}
 	return values
@@ -253,6 +258,9 @@ func settle(feature []byte, choose func(r rule, is wishes) wishes) []byte {
 				changes[name] = wanted
 			}
 		}
+		if p.held != "" && p.held == holds && (changes[r.name] != nil || changes[r.heldMark] != nil) {
+			changes[r.name], changes[r.heldMark] = holds, holds
+		}
 	}
 	return patchOf(changes)
 }
@@ -261,6 +269,6 @@ func patchOf[V any](properties map[string]V) []byte {
 	if len(properties) == 0 {
 		return nil
 	}
-	patch, _ := json.Marshal(map[string]any{"properties": properties}) // strings always encode
+	patch, _ := json.Marshal(map[string]any{"properties": sealed(properties)}) // strings always encode
 	return patch
 }

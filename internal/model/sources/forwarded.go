@@ -3,6 +3,7 @@ package sources
 import (
 	"encoding/json"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -10,6 +11,11 @@ import (
 // A node forwards its changes to another archive in batches, under a source of its own. That archive logs the beginning of
 // each. So it can tell which records have been written or deleted since then, and leaves those alone however often, and however
 // late, the batch arrives. It also shows which batch was the last, so a sender that has gone back to an older copy is noticed.
+
+// SameSender reports whether two sources are those of one archive's forwards. Such a source is node:ARCHIVE:KEY.
+func SameSender(a, b string) bool {
+	return strings.HasPrefix(a, "node:") && strings.Count(a, ":") == 2 && strings.HasPrefix(b, a[:strings.LastIndexByte(a, ':')+1])
+}
 
 // Batch names one. The zero value comes before the first.
 type Batch struct {

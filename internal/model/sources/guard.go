@@ -56,6 +56,9 @@ func (g Guard) OfNewRows(clock record.Time) Access {
 	return spelled(g.Own, clock)
 }
 
+// Hides reports whether any of the source's records has had a value that hides at the archive's clock.
+func (g Guard) Hides(clock record.Time) bool { return spelled(g.Any, clock) != Access{} }
+
 // OfReturning returns the values that hold back a new row with the id of a deleted record, which only some audience could see. It takes all
 // that could have hidden that one, by the guards of its own source and of any others that may have had it, but for its own source's setting,
 // which it gets anyway. If no guard accounts for the audience, it takes that.
@@ -107,6 +110,12 @@ func (w Write) Published() []byte {
 	})
 }
 
+// IsHeld reports whether a stored record has a value that only holds it back.
+func IsHeld(stored []byte) bool {
+	values := accessIn(stored)
+	return visibilityRule.read(values).held != "" || embargoRule.read(values).held != ""
+}
+
 // IsHeldBack is a filter in CQL2 for the records that Published changes.
 const IsHeldBack = `"` + heldVisibilityMark + `" IS NOT NULL OR "` + heldEmbargoMark + `" IS NOT NULL`
 
@@ -119,7 +128,7 @@ type Publication struct {
 	IDs    []string `json:"ids,omitempty"`
 	// NewRows, unless it is empty, turns the source's guard off or on again.
 	NewRows string `json:"new_rows,omitzero"`
-	// Succeeds, unless it is empty, is the source's former name. It takes on what is remembered of that one.
+	// Succeeds, unless it is empty, is a source whose rows this one has. It then holds back new rows as that one does.
 	Succeeds string `json:"succeeds,omitzero"`
 	// MaxBytes, unless it is zero, limits the size of the write.
 	MaxBytes int `json:"max_bytes,omitzero"`
@@ -138,4 +147,7 @@ type Published struct {
 	More bool `json:"more"`
 	// HoldsBack says whether the source's new rows are held back now.
 	HoldsBack bool `json:"holds_back"`
+	// HasHidden says that the source has or had records that are hidden, or still would be. OthersHave says so of any other source.
+	HasHidden  bool `json:"has_hidden,omitzero"`
+	OthersHave bool `json:"others_have_hidden,omitzero"`
 }

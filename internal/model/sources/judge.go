@@ -38,6 +38,8 @@ type Intent struct {
 	Restores bool
 	// Unguarded says that their source held back no new rows when the import began. So its own hidden rows hold back none of the rest.
 	Unguarded bool
+	// KnowsGuards has Unguarded sent even if it is false. That tells a request from one of the command of 0.5.0.
+	KnowsGuards bool
 	// Forward says that its rows may be copies of this archive's own records, so it adopts none.
 	Forward bool
 	// DryRun has it write nothing.

@@ -19,7 +19,7 @@ type Write struct {
 
 // Setting is what the archive knows of the source that a row names.
 type Setting interface {
-	// Remembered returns the strictest settings that its records have.
+	// Remembered returns the strictest settings that its records have, or with none the last that they had.
 	Remembered() Access
 	// IsNew reports whether it has no records.
 	IsNew() bool

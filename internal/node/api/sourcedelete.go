@@ -38,7 +38,9 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	if len(deletes) == 0 {
 		s.node.Permits().AwaitDeletes()
 	}
-	s.noteDeleters(r, deletes)
+	if err := s.noteDeleters(r, deletes); err != nil {
+		return err
+	}
 	var result sources.Deletion
 	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {
 		changed, epoch := make([]bool, len(deletes)), s.epoch()

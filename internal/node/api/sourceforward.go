@@ -49,7 +49,9 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if len(f.Deleted) > 0 {
-		s.noteDeleters(r, written)
+		if err := s.noteDeleters(r, written); err != nil {
+			return err
+		}
 	}
 	if err := s.commitChosen(w, r, idsOf(written), f.plan); err != nil {
 		return err

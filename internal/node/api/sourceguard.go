@@ -25,6 +25,18 @@ func (all guards) add(source string, g sources.Guard) {
 	}
 }
 
+// of returns the guard of a source. A sender that gets a new key is another source with the same rows, so it is held to
+// the guards and the settings of its other names.
+func (all guards) of(snap *store.Snapshot, source string) sources.Guard {
+	g := all[source]
+	for name, other := range all {
+		if name != source && sources.SameSender(source, name) {
+			g = g.With(sources.Guard{Own: other.OfNewRows(snap.Clock()).Stricter(snap.LastSetting(name)).Parsed()})
+		}
+	}
+	return g
+}
+
 // survey is what the stored records add to the guards. It is made once in each reign, since the other machine may run 0.5.0,
 // which notes none, and this one may have run it before.
 type survey struct {
@@ -41,8 +53,14 @@ const resurveyed = 10_000
 type surveyor struct {
 	mu   sync.Mutex // held while one is made
 	last atomic.Pointer[survey]
-	// hides is set once a write has shown that some source has had a hidden record. Until then a lone delete reads nothing first.
+	// hides is set once a write has shown that some source has had a hidden record.
 	hides atomic.Bool
+}
+
+// mayHide reports whether some source may have had a hidden record, as far as the writes of an epoch have shown.
+func (s *surveyor) mayHide(epoch uint64) bool {
+	last := s.last.Load()
+	return s.hides.Load() || last == nil || last.epoch != epoch || !last.noted.Load()
 }
 
 // in returns that of an epoch, and makes it from a snapshot if there is none.
@@ -68,7 +86,7 @@ func (s *surveyor) in(epoch uint64, snap *store.Snapshot) (*survey, error) {
 }
 
 // noteGuards comes before ops are written. The log then has the guards of their hidden records, and of any that they may replace.
-// A write that hides nothing goes on even if that fails: a full disk must take deletes, and the survey is kept for the next write.
+// A write that hides nothing goes on even if that fails: a damaged segment must stop no delete, and the survey is kept for the next write.
 func (s *server) noteGuards(ctx context.Context, ops []store.Op) error {
 	written := guards{}
 	for _, op := range ops {
@@ -156,7 +174,7 @@ func (s *server) holdBack(snap *store.Snapshot, rows []store.Op, unguarded bool,
 		hides, known := ofNew[source]
 		if !known {
 			if !unguarded {
-				hides = all[source].OfNewRows(snap.Clock())
+				hides = all.of(snap, source).OfNewRows(snap.Clock())
 			}
 			ofNew[source] = hides
 		}

@@ -1,14 +1,23 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
+	"tidewater/internal/node/core"
 	"tidewater/internal/storage/store"
 )
 
@@ -61,4 +70,60 @@ func TestRecordsThatWereHiddenBeforeAnUpgradeGuardTheirSources(t *testing.T) {
 	f.restart()
 	f.holdsBack("3", rowOf("last", "1", ""), rowOf("many", "2", ""), rowOf("later", "3", ""))
 	f.holdsBack("0", rowOf("set", "4", ""), rowOf("other", "5", ""))
+}
+
+// withHiddenSources has the sources cores and nests, each with a record of that id, in a store that remembers what has gone.
+func withHiddenSources(t *testing.T) *fixture {
+	f := start(t)
+	var err error
+	if f.store, err = store.Open(store.Config{FS: vfs.NewMem(), Archive: f.cfg.Archive, Clock: func() clock.Instant { return clock.Instant{Wall: time.Hour.Microseconds()} }}); err != nil {
+		t.Fatal(err)
+	}
+	for _, source := range []string{"cores", "nests"} {
+		f.call(http.StatusOK, "POST /collections/a0000/import?visibility=own", rowOf(source, source, ""))
+	}
+	return f
+}
+
+// queueing stores each write, and acknowledges none.
+type queueing struct{ *fakeNode }
+
+func (n queueing) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
+	ack, err := n.fakeNode.Write(ctx, ops)
+	return ack, cmp.Or(err, core.ErrQueued)
+}
+
+func TestAQueuedDeleteNotesEverySourceWhoseHiddenRecordsItTakes(t *testing.T) {
+	f := withHiddenSources(t)
+	listed := f.call(http.StatusOK, "POST /collections/a0000/list", `{"all":true}`)
+	cutOff := unstarted(t, Handler(f.cfg, queueing{f.fakeNode}, slog.New(slog.DiscardHandler)), memory.NewBudget(transitBudget))
+	cutOff.Start()
+	f.url = cutOff.URL
+	f.call(http.StatusOK, "POST /collections/a0000/delete", `{"records":`+listed.Get("records.#.{id,etag}").Raw+`}`)
+	f.restart()
+	f.want(f.call(http.StatusOK, "POST /collections/a0000/import?visibility=public", rowOf("cores", "nests", "")), "held_back", "1")
+}
+
+func TestTheFirstDeleteAfterAStartIsNotTakenForAnotherSources(t *testing.T) {
+	f := withHiddenSources(t)
+	f.call(http.StatusNoContent, "DELETE /collections/a0000/items/cores", "")
+	f.restart()
+	f.call(http.StatusNoContent, "DELETE /collections/a0000/items/nests", "")
+	f.want(f.call(http.StatusOK, "POST /collections/a0000/import?visibility=public", rowOf("cores", "nests", "")), "held_back", "1")
+}
+
+func TestPublishLeavesAHeldRecordThatWasHiddenByAReleaseWhichKeepsItsMark(t *testing.T) {
+	for name, value := range map[string]string{"tidewater:visibility": "own", "tidewater:embargo_until": "2999-01-01T00:00:00Z"} {
+		f, wish := start(t), fmt.Sprintf("%q:%q", name, value)
+		f.holdsBack("0", rowOf("log", "first", wish+","))
+		f.holdsBack("2", rowOf("log", "secret", ""), rowOf("log", "plain", ""))
+		for _, id := range []string{"secret", "plain"} {
+			f.call(http.StatusOK, "PATCH /collections/a0000/items/"+id, `{"properties":{"title":"edited"}}`)
+		}
+		f.writeUnguarded(string(appendPatched(nil, gjson.ParseBytes(f.records["secret"].JSON), gjson.Parse(`{"properties":{`+wish+`}}`))))
+		f.want(f.call(http.StatusOK, "POST /collections/a0000/publish", `{"source":"log","ids":["secret","plain"]}`), "published", "1")
+		if secret, plain := f.records["secret"].JSON, f.records["plain"].JSON; !strings.Contains(string(secret), wish) || strings.Contains(string(plain), name) {
+			t.Errorf("the records are %s and %s", secret, plain)
+		}
+	}
 }

@@ -61,6 +61,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep || overtaken, KeepAll: keepAll || overtaken, Rival: rival})
 			result.Overtaken, result.HeldBack = overtaken, countHeld(ops, held)
 		}
+		if err == nil && result.HeldBack > 0 && !dryRun && s.isOldCommand(r, rows[0].Record.Source()) {
+			return nil, errWouldHoldBack
+		}
 		if err == nil && !dryRun {
 			err = s.markUnedited(snap, ops)
 		}
@@ -88,6 +91,16 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 		result.IdleMS = s.imported.idle(rows[0].Record.Source())
 	}
 	return s.sendLargeJSON(w, r, result)
+}
+
+var errWouldHoldBack = problemf(http.StatusConflict, "new rows of this source would be held back, which the command of 0.5.0 neither says nor can undo. "+
+	"Run the import again with the command of this node's release; a program of your own sends unguarded=false. Nothing of this request was written")
+
+// isOldCommand holds for a request of the command of 0.5.0. Every command names replace and dry_run even if they are
+// false. The later ones first ask whether their source holds back new rows.
+func (s *server) isOldCommand(r *http.Request, source string) bool {
+	p := r.URL.Query()
+	return p.Has("replace") && p.Has("dry_run") && !p.Has("unguarded") && !s.imported.wasAsked(source)
 }
 
 // rivalOf returns nil unless an import that began at a moment is overtaken.

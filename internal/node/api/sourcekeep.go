@@ -7,16 +7,11 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-// What an archive hides of a forwarded source stays hidden, whatever its sender deletes.
-
-// noteSetting keeps a forwarded source's setting apart from its records, all of which may go. It follows each change of that
+// noteSetting keeps a source's setting apart from its records, all of which may go. It follows each change of that
 // setting, and precedes each forward. The setting is that of the records, or a given one if that is stricter.
 func (s *server) noteSetting(r *http.Request, source string, given sources.Access) error {
 	ops, err := s.choose(func(snap *store.Snapshot) ([]store.Op, error) {
 		noted := snap.LastSetting(source)
-		if _, begunAt := snap.LastBatch(source); begunAt == 0 && noted == (sources.Access{}) {
-			return nil, nil
-		}
 		setting := sourceSetting{snap: snap, source: source}
 		if is := setting.Remembered().Stricter(given).Parsed(); setting.err == nil && is != noted.Parsed() {
 			return []store.Op{store.SettingOp(source, is)}, nil

@@ -30,7 +30,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 			g.Off = asked.NewRows == sources.NewRowsPublic
 			return g
 		})
-		if _, err := s.node.Write(r.Context(), []store.Op{turn}); err != nil {
+		if err := s.note(r.Context(), []store.Op{turn}); err != nil {
 			return s.refusal(r, err)
 		}
 	}
@@ -39,14 +39,20 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 			return s.refusal(r, err)
 		}
 	}
+	s.imported.noteAsked(asked.Source)
 	named := naming(asked.IDs)
 	var reply sources.Published
 	err := s.commitChosen(w, r, idsOf(named), func(snap *store.Snapshot) ([]store.Op, error) {
 		all, errGuards := s.guardsIn(snap)
-		ops, err := rewritten(snap, named, asked.Source, func(_ string, w sources.Write) []byte { return w.Published() })
+		held := map[string]bool{}
+		ops, err := rewritten(snap, named, asked.Source, func(id string, w sources.Write) []byte {
+			held[id] = sources.IsHeld(w.Stored)
+			return w.Published()
+		})
 		err = cmp.Or(errGuards, err, s.markUnedited(snap, ops))
 		first := firstBytes(ops, cmp.Or(asked.MaxBytes, mostRestrictedBytes))
-		reply = sources.Published{Published: len(first), More: len(first) < len(ops), HoldsBack: all[asked.Source].OfNewRows(snap.Clock()) != sources.Access{}}
+		reply = all.report(snap, asked.Source)
+		reply.Published, reply.More = countHeld(first, held), len(first) < len(ops)
 		return first, err
 	})
 	if err != nil {
@@ -55,12 +61,21 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 	return sendJSON(w, http.StatusOK, reply)
 }
 
-// succeed gives a source the guard by which its former name holds back new rows.
+// report returns what a reply says of the guards.
+func (all guards) report(snap *store.Snapshot, source string) sources.Published {
+	reply := sources.Published{HoldsBack: all.of(snap, source).OfNewRows(snap.Clock()) != sources.Access{}, HasHidden: all[source].Hides(snap.Clock())}
+	for name, g := range all {
+		reply.OthersHave = reply.OthersHave || name != source && g.Hides(snap.Clock())
+	}
+	return reply
+}
+
+// succeed gives a source the guard by which another holds back new rows.
 func (s *server) succeed(r *http.Request, source, former string) error {
 	var own property.Access
 	_, err := s.choose(func(snap *store.Snapshot) ([]store.Op, error) {
 		all, err := s.guardsIn(snap)
-		own = all[former].OfNewRows(snap.Clock()).Parsed()
+		own = all.of(snap, former).OfNewRows(snap.Clock()).Parsed()
 		return nil, err
 	})
 	if err != nil || own == (property.Access{}) {

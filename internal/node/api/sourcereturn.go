@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/bug"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/storage/store"
@@ -17,19 +19,40 @@ import (
 // severalSources is noted as a deleter after several that delete in one write. No source has this byte.
 const severalSources = "\xff"
 
-// noteDeleters comes before some records are deleted. Like noteGuards, it keeps no delete from going on.
-func (s *server) noteDeleters(r *http.Request, deletes []store.Op) {
-	if len(deletes) == 0 {
-		return
+// noSource is the deleter of a record that has none, or that cannot be read. No guard tells what hid that.
+const noSource = ""
+
+// noteDeleters comes before some records are deleted, which must not be done if it fails.
+func (s *server) noteDeleters(r *http.Request, deletes []store.Op) error {
+	if len(deletes) == 0 || !s.surveyor.mayHide(s.epoch()) {
+		return nil
 	}
-	notes, _ := s.choose(func(snap *store.Snapshot) (notes []store.Op, err error) {
+	notes, err := s.deleterNotes(deletes)
+	if !s.surveyor.hides.Load() && err != nil {
+		return nil // the delete has its own way to wait for the store, or to fail
+	}
+	for i := 0; i < len(notes) && err == nil; i++ {
+		err = s.note(r.Context(), notes[i:i+1])
+	}
+	if err != nil {
+		return s.refusal(r, err)
+	}
+	return nil
+}
+
+func (s *server) deleterNotes(deletes []store.Op) (_ []store.Op, err error) {
+	defer bug.Contain(&err)
+	return s.choose(func(snap *store.Snapshot) (notes []store.Op, _ error) {
 		deleting := map[string]bool{}
 		if snap.Restricts() {
-			err = snap.GetAll(deletes, func(_ int, stored []byte) {
+			err := snap.GetAll(deletes, func(_ int, stored []byte) {
 				if source := strings.Clone(sources.Of(stored)); !deleting[source] && sources.Stated(stored).Hiding(snap.Clock()) != (sources.Access{}) {
 					deleting[source] = true
 				}
 			})
+			if err != nil {
+				deleting[noSource] = true
+			}
 		}
 		deleters := snap.Deleters()
 		for _, source := range slices.Sorted(maps.Keys(deleting)) {
@@ -40,13 +63,8 @@ func (s *server) noteDeleters(r *http.Request, deletes []store.Op) {
 		if len(deleting) > 1 { // so that none of them passes for the only one
 			notes = append(notes, store.DeleterOp(severalSources))
 		}
-		return notes, err
+		return notes, nil
 	})
-	for i := range notes {
-		if _, err := s.node.Write(r.Context(), notes[i:i+1]); err != nil {
-			return
-		}
-	}
 }
 
 // lastOf returns the sequence at which the last of them was noted.
@@ -77,7 +95,9 @@ func (d departures) ofReturning(source string, was store.GoneHidden, clock recor
 	}
 	for name, other := range d.deleters {
 		if name != source && other.First < was.Seq {
-			others = others.With(d.guards[name])
+			if others = others.With(d.guards[name]); name == noSource {
+				others = others.With(sources.Guard{Any: property.Access{Visibility: was.Audience}})
+			}
 		}
 	}
 	return sources.OfReturning(was.Audience, own, others, clock)

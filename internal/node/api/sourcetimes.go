@@ -17,6 +17,8 @@ const mostImportTimes = 1 << 14
 type importTimes struct {
 	mu   sync.Mutex
 	last map[string]lastImport
+	// asked has the sources of noteAsked.
+	asked map[string]bool
 	// process is a random name, and count that of the latest moment.
 	process string
 	count   uint64
@@ -92,6 +94,22 @@ func (t *importTimes) idle(source string) *int64 {
 		return new(time.Since(last.at).Milliseconds())
 	}
 	return nil
+}
+
+// noteAsked takes a question whether a source holds back new rows.
+func (t *importTimes) noteAsked(source string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.asked == nil || len(t.asked) >= mostImportTimes {
+		t.asked = map[string]bool{}
+	}
+	t.asked[source] = true
+}
+
+func (t *importTimes) wasAsked(source string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.asked[source]
 }
 
 // note takes a request of an import that began at a moment, or at none.

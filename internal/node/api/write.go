@@ -135,8 +135,8 @@ func (s *server) replacement(body []byte, id string, parse func([]byte) (*record
 
 func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
 	op := store.Op{Kind: store.Delete, ID: r.PathValue("id"), If: precondition(r)}
-	if s.surveyor.hides.Load() {
-		s.noteDeleters(r, naming([]string{op.ID}))
+	if err := s.noteDeleters(r, naming([]string{op.ID})); err != nil {
+		return err
 	}
 	switch err := s.commit(w, r, op); {
 	case err != nil:

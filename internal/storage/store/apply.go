@@ -73,19 +73,23 @@ func (s *Store) alone(do func() error) error {
 
 // applyLocked commits a batch that shares its frame with no other.
 func (s *Store) applyLocked(b *Batch) (uint64, error) {
-	if err := s.skipFailedLocked(freeRoom); err != nil {
+	in, urgent := freeRoom, b.own != nil && b.own.urgent
+	if urgent {
+		in = reserveToo
+	}
+	if err := s.skipFailedLocked(in); err != nil {
 		return 0, err
 	}
 	e, err := s.decideLocked(b)
 	if Refused(err) {
 		err = cmp.Or(s.outnumberFailedLocked(), err)
 	}
-	if err == nil {
+	if err == nil && !urgent {
 		err = s.tail.fitsMirrorLocked(kept{e.logged, e.seg}.size())
 	}
 	if err == nil {
 		s.addLocked(s.beginRunLocked(e))
-		err = s.commitLocked(freeRoom)
+		err = s.commitLocked(in)
 	}
 	if err != nil {
 		return 0, err

@@ -95,8 +95,8 @@ func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 	if c.tokens != "" {
 		b = wire.AppendBlob(b, tagTokens, c.tokens)
 	}
-	if len(c.senders) > 0 {
-		b = wire.AppendNested(b, tagSenders, c.senders.append)
+	if all := c.senders.withPurged(c.past.purged); len(all) > 0 {
+		b = wire.AppendNested(b, tagSenders, all.append)
 	}
 	b = wire.AppendNested(b, tagLastMark, c.mark.Append)
 	b = wire.AppendNested(b, tagRuns, func(b []byte) []byte {
@@ -201,6 +201,9 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 		default:
 			f.Unknown()
 		}
+	}
+	if carried := c.senders.takePurged(); len(c.past.purged) == 0 {
+		c.past.purged = carried
 	}
 	return c, unreadable(catalogueName, f.Err())
 }

@@ -27,8 +27,9 @@ func TakesDeletes(name string) bool {
 	return originalOf(name) == catalogueName || slices.Contains([]string{logSuffix, deletedSuffix, owedSuffix, shelvedSuffix, shippedSuffix, stagedSuffix}, path.Ext(name))
 }
 
+// deletesOnly also holds for an entry that must precede a delete.
 func deletesOnly(ops []Op) bool {
-	return !slices.ContainsFunc(ops, func(op Op) bool { return op.Kind != Delete })
+	return !slices.ContainsFunc(ops, func(op Op) bool { return op.Kind != Delete && (op.own == nil || !op.own.urgent) })
 }
 
 // unlessFullFor returns the error of a flush or a merge that a batch waited for, if the batch must fail with it.

@@ -17,6 +17,31 @@ import (
 // An import must know whether a new row has the id of a record that was hidden when it was deleted. The lists of the gone
 // say so, until a purge erases them. That leaves past.purged, a list of only the hidden ones, each with a hash in place of its id.
 
+// purgedPrefix and past.purged make the name of a batch that only the catalogue's file has. Release 0.5.0 drops tagPurged when it
+// saves or copies that file, and keeps every batch.
+const purgedPrefix = settingPrefix + "\xfd"
+
+// withPurged returns the batches for the file.
+func (all senders) withPurged(purged []byte) senders {
+	if len(purged) == 0 {
+		return all
+	}
+	with := senders{purgedPrefix + string(purged): {seq: 1}}
+	maps.Copy(with, all)
+	return with
+}
+
+// takePurged undoes that. It returns nil if the file has no such batch.
+func (all senders) takePurged() (purged []byte) {
+	for name := range all {
+		if list, is := strings.CutPrefix(name, purgedPrefix); is {
+			delete(all, name)
+			purged = []byte(list)
+		}
+	}
+	return purged
+}
+
 // GoneHidden is the last version of a record that has gone, if that was hidden.
 type GoneHidden struct {
 	Audience property.Audience
@@ -43,7 +68,7 @@ func (snap *Snapshot) Deleters() map[string]Deleter {
 
 // DeleterOp returns an EntryOp that says that the hidden records which are deleted from now on are a source's.
 func DeleterOp(source string) Op {
-	return EntryOp(kindBatch, func(snap *Snapshot) ([]byte, error) {
+	return guardingOp(func(snap *Snapshot) ([]byte, error) {
 		first := cmp.Or(snap.senders[deleterPrefix+source].Number, snap.seq+1)
 		return appendBatch(nil, deleterPrefix+source, sources.Batch{Number: first}), nil
 	})

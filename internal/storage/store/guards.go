@@ -40,9 +40,16 @@ func (snap *Snapshot) Guards() iter.Seq2[string, sources.Guard] {
 	}
 }
 
+// guardingOp returns an EntryOp for a note without which a delete would leave a hidden row unguarded.
+func guardingOp(body func(*Snapshot) ([]byte, error)) Op {
+	op := EntryOp(kindBatch, body)
+	op.own.urgent = true
+	return op
+}
+
 // GuardOp returns an EntryOp that changes the guard of a source.
 func GuardOp(source string, change func(sources.Guard) sources.Guard) Op {
-	return EntryOp(kindBatch, func(snap *Snapshot) ([]byte, error) {
+	return guardingOp(func(snap *Snapshot) ([]byte, error) {
 		g := change(snap.Guard(source))
 		number := uint64(g.Own.Embargo)<<5 | uint64(g.Own.Visibility)<<2 | uint64(g.Any.Visibility)
 		if g.Off {
@@ -69,7 +76,7 @@ func (snap *Snapshot) Survey() Survey {
 
 // SurveyOp returns an EntryOp that notes that the guards cover the records written up to a sequence.
 func SurveyOp(through uint64) Op {
-	return EntryOp(kindBatch, func(snap *Snapshot) ([]byte, error) {
+	return guardingOp(func(snap *Snapshot) ([]byte, error) {
 		was := snap.Survey()
 		if was.First == 0 {
 			was.First = snap.seq + 1

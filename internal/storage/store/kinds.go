@@ -29,6 +29,8 @@ type ownEntry struct {
 	body func(*Snapshot) ([]byte, error)
 	// beside says that the entry has nothing to do with writes, which may then be pending before and after it.
 	beside bool
+	// urgent says that a delete may wait for the entry, which a full disk therefore takes as it does the delete.
+	urgent bool
 	tokens string // of a TokensOp
 }
 

@@ -47,12 +47,12 @@ func (snap *Snapshot) LastSetting(source string) (a sources.Access) {
 		a.Visibility = property.Audience(min(noted.Number, uint64(property.Own))).String()
 	}
 	if noted.Name != 0 {
-		a.Embargo = record.Time(noted.Name).String()
+		a.Embargo = strings.TrimSuffix(record.Time(noted.Name).String(), "T00:00:00Z") // as most are given
 	}
 	return a
 }
 
-// SettingOp returns an EntryOp that notes the setting of a forwarded source apart from its records.
+// SettingOp returns an EntryOp that notes the setting of a source apart from its records.
 func SettingOp(source string, a property.Access) Op {
 	return EntryOp(kindBatch, func(*Snapshot) ([]byte, error) {
 		return appendBatch(nil, settingPrefix+source, sources.Batch{Number: uint64(a.Visibility), Name: uint64(a.Embargo)}), nil

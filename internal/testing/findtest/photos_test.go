@@ -105,14 +105,44 @@ func TestAHiddenPhotographIsNotPublishedUnderAnotherPath(t *testing.T) {
 
 	// It is also known by its picture if it comes, under another name, into a source that is public.
 	clustertest.Check(t, os.RemoveAll(filepath.Join(dir, "day 1")))
-	importAt(t, n, 0, dir)
+	importAt(t, n, 0, "--visibility", "public", dir)
 	writeFile(t, filepath.Join(dir, "copy.jpg"), photograph("Renamed", 1))
 	wantText(t, importAt(t, n, 1, "--sync", dir), "copy.jpg", "--visibility own")
 	pictureAt(t, http.StatusNotFound, n.URL, "", n, "copy.jpg")
 
-	importAt(t, n, 0, "--visibility", "public", dir)
-	wantText(t, importAt(t, n, 0, "--sync", dir), "2 unchanged")
-	pictureAt(t, http.StatusOK, n.URL, "", n, "copy.jpg")
+	// No flag publishes it, and nor does taking the place of a public one.
+	importAt(t, n, 1, "--visibility", "public", dir)
+	clustertest.Check(t, os.Rename(filepath.Join(dir, "copy.jpg"), filepath.Join(dir, "pier.jpg")))
+	wantText(t, importAt(t, n, 1, dir), "pier.jpg", "--visibility own")
+
+	call(t, http.StatusNoContent, http.MethodDelete, n.URL+"/collections/"+n.Archive+"/items/bluff.jpg", n.Token, "")
+	wantText(t, importAt(t, n, 0, dir), "1 replaced")
+}
+
+func TestAnEditedHiddenPhotographIsNotPublishedFromTheFolderAbove(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	n, dir := clustertest.Start(t, 1).Nodes[0], album(t)
+	importAt(t, n, 0, "--visibility", "own", filepath.Join(dir, "day 1"))
+	writeFile(t, filepath.Join(dir, bluff), photograph("Brighter", 7))
+	wantText(t, importAt(t, n, 1, "--visibility", "public", dir), bluff, "--visibility own")
+}
+
+func TestHidingAFolderNamesARecordThatShowsItsPhotograph(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	n, dir := clustertest.Start(t, 1).Nodes[0], album(t)
+	importAt(t, n, 0, dir)
+	wantText(t, importAt(t, n, 1, "--visibility", "own", filepath.Join(dir, "day 1")), "shows to more readers", bluff)
+	call(t, http.StatusOK, http.MethodPatch, n.URL+"/collections/"+n.Archive+"/items/"+record.EscapeID(bluff), n.Token, `{"properties":{"tidewater:visibility":"own"}}`)
+	importAt(t, n, 0, "--visibility", "own", filepath.Join(dir, "day 1"))
+
+	// Within one source, too, a hidden picture does not take a public one's place.
+	writeFile(t, filepath.Join(dir, "pier.jpg"), photograph("Copied", 1))
+	call(t, http.StatusNoContent, http.MethodDelete, n.URL+"/collections/"+n.Archive+"/items/bluff.jpg", n.Token, "")
+	wantText(t, importAt(t, n, 1, dir), "pier.jpg", "--visibility own")
 }
 
 func TestAnyOtherInlineAssetIsServedAsItWasWritten(t *testing.T) {

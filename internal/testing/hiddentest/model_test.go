@@ -187,12 +187,16 @@ func (p *play) load() string {
 	if p.IntN(3) == 0 {
 		given = levels{}
 	}
+	table := p.table("table.csv", rows)
+	if r := p.boat.tryLoad(slices.Concat(args, given.flags(), []string{"--dry-run", "--source", source, table})...); strings.Contains(r.Stderr, "Say who may see them") {
+		given = given.or(levels{})
+	}
 	added := p.boat.newAmong(rows)
 	if p.boat.take(source, given, rows); p.IntN(3) == 0 {
 		args = append(args, "--sync", "--delete-many")
 		maps.DeleteFunc(p.boat.records, func(id string, r modelled) bool { _, has := rows[id]; return r.source == source && !has })
 	}
-	p.boat.load(0, "", slices.Concat(args, given.flags(), []string{"--source", source, p.table("table.csv", rows)})...)
+	p.boat.load(0, "", slices.Concat(args, given.flags(), []string{"--source", source, table})...)
 	p.boat.holdsBack(source, source, added)
 	return fmt.Sprint("import ", source, args, given, rows)
 }
@@ -250,6 +254,7 @@ func (p *play) export() string {
 	for _, given := range []levels{given, silent, {}} {
 		p.library.load(0, "", append(given.flags(), "--source", name, "--id-prefix", name, path)...)
 		p.library.take(name, given, rows)
+		p.library.publish(name) // an earlier export has most of its rows
 		p.library.compare(p.boat.node)
 	}
 	return fmt.Sprint("export ", path, given)

@@ -105,10 +105,17 @@ func (n node) file(name, text string) string {
 // load runs an import, and checks its exit code and a part of its output.
 func (n node) load(code int, says string, args ...string) {
 	n.t.Helper()
-	r := clustertest.Run(n.t, append([]string{"import", "--url", n.URL, "--token", n.Token}, args...)...)
+	r := n.tryLoad(args...)
+	if strings.Contains(r.Stderr, "the archive has or had hidden ones") { // the laxest answer to a first import's question
+		r = n.tryLoad(append([]string{"--visibility", "public"}, args...)...)
+	}
 	if r.Code != code || !strings.Contains(r.Stdout+r.Stderr, says) {
 		n.t.Fatalf("%v: want %q and exit code %d, got %+v", args, says, code, r)
 	}
+}
+
+func (n node) tryLoad(args ...string) clustertest.Result {
+	return clustertest.Run(n.t, append([]string{"import", "--url", n.URL, "--token", n.Token}, args...)...)
 }
 
 // publish ends the holding back of a source's records that have some words.

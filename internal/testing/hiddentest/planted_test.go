@@ -99,7 +99,7 @@ func TestNothingOfAHiddenOrPurgedRecordIsLeftWhereOthersCanReadIt(t *testing.T) 
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Shelving: cluster.Shelving{Shelves: []int{2}, HeadRecords: new(int64(100))}})
 	head, other := nodeOf(t, c, 0), nodeOf(t, c, 1)
 	const header, rows = "id,date,lat,lon,title\n", "f1," + place + ",a\nf2," + place + ",b\nf3," + place + ",c\n"
-	head.follow("log", head.file("log.csv", header+unfollowed+","+place+","+unfollowed+"\n"+rows), "")
+	head.follow("log", head.file("log.csv", header+unfollowed+","+place+","+unfollowed+"\n"+rows), "visibility = 'public'")
 	c.Up()
 	elsewhere := []string{c.Folder(1), c.Folder(2), filepath.Join(head.folder, config.LogFile)}
 	var shelves []string

@@ -15,12 +15,15 @@ func TestNoRewritePublishesARecordUnasked(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
 	}
-	c := clustertest.Start(t, 2)
+	var c *clustertest.Cluster
 	for name, test := range map[string]func(node){
 		"other ids": otherIDs, "no source": leavingASource, "an edited copy": editedCopy, "marks and members": marksAndMembers, "measurements": measurements,
 		"a file that is refused": unreadFile, "a boat's source": func(shore node) { boatsSource(nodeOf(shore.t, c, 1), shore) },
 	} {
-		t.Run(name, func(t *testing.T) { test(nodeOf(t, c, 0)) })
+		t.Run(name, func(t *testing.T) {
+			c = clustertest.Start(t, 2) // their tables have rows in common, by which a guard would pass from one to the next
+			test(nodeOf(t, c, 0))
+		})
 	}
 }
 

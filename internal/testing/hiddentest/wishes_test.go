@@ -33,11 +33,10 @@ func TestAWishToHideIsObeyedOrRefused(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
 	}
-	c := clustertest.Start(t, 1)
 	for name, test := range map[string]func(node){
 		"names": misnamed, "rows that are bad or gone": badOrGone, "edited rows": edited, "respelled ids": respelled, "a restored source": restored,
 	} {
-		t.Run(name, func(t *testing.T) { test(nodeOf(t, c, 0)) })
+		t.Run(name, func(t *testing.T) { test(nodeOf(t, clustertest.Start(t, 1), 0)) })
 	}
 }
 

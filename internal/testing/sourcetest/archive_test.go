@@ -51,10 +51,16 @@ func (a *archive) runPlain(args ...string) (code int, output string) {
 	return r.Code, r.Stdout
 }
 
-// load runs an import, and checks its exit code and a part of its output.
+// asksWhoSees is in the refusal of a source's first import that does not say.
+const asksWhoSees = "the archive has or had hidden ones"
+
+// load runs an import, and checks its exit code and a part of its output. Unless that is asksWhoSees, it gives that question the laxest answer.
 func (a *archive) load(code int, says string, args ...string) string {
 	a.t.Helper()
 	got, out := a.run(append([]string{"import"}, args...)...)
+	if says != asksWhoSees && strings.Contains(out, asksWhoSees) {
+		got, out = a.run(append([]string{"import", "--visibility", "public"}, args...)...)
+	}
 	if got != code || !strings.Contains(out, says) {
 		a.t.Fatalf("%v: want %q and exit code %d, got %d:\n%.3000s", args, says, code, got, out)
 	}

@@ -1,6 +1,7 @@
 package sourcetest
 
 import (
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -54,8 +55,8 @@ func (a *archive) loadAs(source string, code int, says, text string, flags ...st
 // onOneNode runs tests that keep to sources of their own.
 func onOneNode(t *testing.T, tests map[string]func(*archive)) {
 	a := start(t)
-	for name, test := range tests {
-		t.Run(name, func(t *testing.T) { test(&archive{t, a.Cluster, a.node, t.TempDir()}) })
+	for _, name := range slices.Sorted(maps.Keys(tests)) {
+		t.Run(name, func(t *testing.T) { tests[name](&archive{t, a.Cluster, a.node, t.TempDir()}) })
 	}
 }
 

@@ -47,16 +47,15 @@ func TestEveryWishInARefusedFileIsObeyed(t *testing.T) {
 		return
 	}
 	const head = "id,date,lat,lon,title,battery,tidewater:visibility\n"
-	tests := map[string]func(*archive){}
 	for _, flag := range []string{"sync", "append"} {
-		tests[flag] = func(a *archive) {
+		t.Run(flag, func(t *testing.T) {
+			a := start(t)
 			a.loadAs(flag, 0, "", head+numbered("#,2024,37.#1,-76,turtle #,9#,", 0, 10))
 			const row = "#,2025,37.#2,-76,withheld,8#,"
 			a.loadAs(flag, 1, "Hid 2 records", head+numbered(row+"own", 0, 2)+numbered(row, 2, 4), "--"+flag)
 			a.hides(flag, "turtle 0", "turtle 1")
-		}
+		})
 	}
-	onOneNode(t, tests)
 }
 
 func TestABoatsCorrectedRowsAreHiddenOnShore(t *testing.T) {

@@ -218,4 +218,12 @@ func TestNoHiddenRowLeavesOrReturnsAtANodeThatHoldsNoneBack(t *testing.T) {
 	key := sha256.Sum256([]byte(a.Nodes[0].Archive + "\x00" + a.node.Token))
 	a.file(fmt.Sprintf("tidewater/tidewater-hidden-0-%.8x-1.json", key), "{}")
 	a.loadAs("open", 1, "runs 0.5.0", nestsFrom(7))
+
+	// The other machine is upgraded, and a sync there deletes the last hidden record.
+	old := a.node.URL
+	a.dir, a.node.URL = t.TempDir(), node.String()
+	a.hide("open8")
+	a.loadAs("open", 0, "1 deleted", withWishes+"9,2024,pier,public\n", "--sync", "--delete-many", "--new-layout")
+	a.node.URL = old
+	a.loadAs("open", 1, "runs 0.5.0", nestsFrom(8))
 }

@@ -77,9 +77,6 @@ func TestAnUndoThatIsCutShortLosesNoSetting(t *testing.T) {
 			}
 			return moved < passing
 		}).load(1, "", undo...)
-		if passing == 1 { // the cut came before the setting
-			a.load(0, "", undo...)
-		}
 		a.loadAs(source, 0, "1 added", "id,date,title\n9,2024,new\n", "--append")
 		if added := a.records(source)[source+"9"]; sources.SettingOf([]byte(added.Raw)).Visibility != "own" {
 			t.Errorf("after a cut at %s, the source's new record is %s", source, added)
