@@ -117,19 +117,23 @@ func (w *world) publish() {
 	for id, o := range w.owners {
 		var st manifesttest.Store
 		st.Apply(o.records)
-		pub := manifest.OpenPublisher(st.Config(wire.NodeID(id), w.members.Keys[id]), clock.Instant{})
-		var err error
-		pub.SetRoster(w.members.Roster)
-		for more := true; more; {
-			if more, err = pub.Maintain(w.now); err != nil {
-				w.t.Fatal(err)
-			}
-		}
-		pub.Start(1)
-		release, _ := pub.Tick(w.now)
-		o.pub, o.manifest = pub, release.Manifest
-		w.view.Write(func(s *view.State) { s.Set(release.Manifest, w.now) })
+		w.publishBy(st.Config(wire.NodeID(id), w.members.Keys[id]), 1)
 	}
+}
+
+func (w *world) publishBy(cfg manifest.Config, epoch uint64) {
+	o, pub := w.owners[cfg.Self], manifest.OpenPublisher(cfg, clock.Instant{})
+	var err error
+	pub.SetRoster(w.members.Roster)
+	for more := true; more; {
+		if more, err = pub.Maintain(w.now); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+	pub.Start(epoch)
+	release, _ := pub.Tick(w.now)
+	o.pub, o.manifest = pub, release.Manifest
+	w.view.Write(func(s *view.State) { s.Set(release.Manifest, w.now) })
 }
 
 // keeper holds the layers that are a member's duty, and its own.

@@ -1,8 +1,12 @@
 package planner
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 
+	"tidewater/internal/base/wire"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/ask"
 )
 
@@ -26,4 +30,32 @@ func TestFalseStatisticsCannotHalveAWeight(t *testing.T) {
 	r, _ := w.search(req)
 	was, is := honest.Weights.IDF[0]/honest.Weights.IDF[1], r.Weights.IDF[0]/r.Weights.IDF[1]
 	expectFailure(t, is > was/2, "the first word weighs %v of the second, and did %v", is, was)
+}
+
+func TestKnownWeightsOfManyArchivesThatCountDeletedRecords(t *testing.T) {
+	w, req := uneven(t, 3, fewWeighed)
+	last := w.owners[len(w.owners)-1]
+	last.records = last.records[:1]
+	r, _ := w.search(req)
+	want := w.oneIndex(req)
+	expectFailure(t, slices.Equal(r.Weights.IDF, want.IDF), "the weights are %v, and those of one index %v", r.Weights.IDF, want.IDF)
+}
+
+func TestKnownKeeperWhoseFalseCountsSwayAWeight(t *testing.T) {
+	w, req := uneven(t, 3, 61)
+	honest, _ := w.search(req)
+	for _, o := range w.owners[1:] {
+		o.alter = func(op ask.Op, r *ask.Reply) {
+			if op != ask.OpTally {
+				return
+			}
+			var lie []byte
+			for in := wire.NewReader(r.Payload); in.Len() > 0; in.Take(int(in.Uvarint() >> 2)) {
+				lie = append(binary.AppendUvarint(lie, 1<<2|uint64(manifest.Proved)), 0) // no record has the word
+			}
+			r.Payload = lie
+		}
+	}
+	r, _ := w.search(req)
+	expectFailure(t, len(w.blamed) > 0 || slices.Equal(r.Weights.IDF, honest.Weights.IDF), "the weights are %v, and were %v", r.Weights.IDF, honest.Weights.IDF)
 }

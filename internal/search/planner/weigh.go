@@ -78,7 +78,8 @@ func newWeigher(now time.Duration, s *screener, p *plan, members []target) *weig
 	return w
 }
 
-// divide chooses whose words keepers are to count, and who is asked. If admission limits those, it asks the largest.
+// divide chooses whose words keepers are to count, and who is asked. A silent member is asked like any other, since it or its
+// mirror may answer. If admission limits those, it asks the largest.
 func (w *weigher) divide(members []target) (tallied []*target, asked []target) {
 	var all, measured float64
 	for i := range members {
@@ -88,17 +89,13 @@ func (w *weigher) divide(members []target) (tallied []*target, asked []target) {
 	}
 	for i := range members {
 		switch t, m := &members[i], members[i].manifest; {
-		case !w.tallier.canCount(m):
-			asked = append(asked, *t)
-		case t.id != w.self && t.silent:
-			tallied = append(tallied, t)
-		case len(members) <= fewWeighed, w.seesMore(t), m.MeanWords() == 0 && measured < all/2:
+		case len(members) <= fewWeighed, !w.tallier.canCount(m), w.seesMore(t), m.MeanWords() == 0 && measured < all/2:
 			asked = append(asked, *t)
 		default:
 			tallied = append(tallied, t)
 		}
 	}
-	if most := max(w.affords(), 1); len(asked) > most {
+	if most := max(w.affords(), fewWeighed); len(asked) > most {
 		slices.SortStableFunc(asked, func(a, b target) int { return cmp.Compare(b.records, a.records) })
 		for _, t := range asked[most:] {
 			if w.tallier.canCount(t.manifest) {

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/ask"
 )
@@ -191,22 +193,6 @@ func TestABystanderCountsThoughItsManifestEstimatesNoRecords(t *testing.T) {
 	wantWeights(t, "no estimate", r.Weights, w.oneIndex(req), rounding)
 }
 
-func TestAPriceLimitsTheRequestsForStatistics(t *testing.T) {
-	w, req := uneven(t, 1, fewWeighed-1)
-	req.MinCoverage = 1
-	limited := 0
-	for range 50 {
-		w.priced(5)
-		if r, _ := w.search(req); r.Coverage.Status == coverage.Complete && r.Coverage.Probes < fewWeighed {
-			limited++
-			wantWeights(t, "at a price", r.Weights, w.oneIndex(req), rounding)
-		}
-	}
-	if limited == 0 {
-		t.Error("the bystanders were asked at any price")
-	}
-}
-
 func TestArchivesAreAskedForAWordThatOnlyKeepersOfTheLastReleaseHave(t *testing.T) {
 	w, req := uneven(t, 3, 61)
 	groups := manifest.Groups(w.members.Roster)
@@ -216,4 +202,88 @@ func TestArchivesAreAskedForAWordThatOnlyKeepersOfTheLastReleaseHave(t *testing.
 	})
 	r, _ := w.search(req)
 	wantWeights(t, "beside 0.5.0", r.Weights, w.oneIndex(req), 0)
+}
+
+func TestAPriceLimitsTheRequestsForStatisticsButNotBelowTheFew(t *testing.T) {
+	for _, archives := range []int{fewWeighed, fewWeighed + 16} {
+		w, req := uneven(t, 1, archives-1)
+		req.MinCoverage, req.HasToken = 1, true
+		for id := range archives * one(archives > fewWeighed) {
+			w.hide(id, "unseen")
+		}
+		limited, answered := 0, 0
+		for range 50 {
+			w.priced(5)
+			if r, _ := w.search(req); r.Coverage.Status == coverage.Complete {
+				answered, limited = answered+1, limited+one(r.Coverage.Probes < archives)
+				want, within := w.oneIndex(req), float32(0)
+				if archives > fewWeighed { // the short hidden records of those that are not asked are left out
+					want.MeanWords, within = r.Weights.MeanWords, rounding
+				}
+				wantWeights(t, "at a price", r.Weights, want, within)
+			}
+		}
+		if answered == 0 || (limited > 0) != (archives > fewWeighed) {
+			t.Errorf("of %d searches of %d archives, %d did not ask all", answered, archives, limited)
+		}
+	}
+}
+
+// forMembers is the snapshot of a store that also has records for members.
+type forMembers struct {
+	manifest.Snapshot
+	records []*record.Record
+}
+
+func (h forMembers) HiddenRecords() (members, own int64) { return int64(len(h.records)), 0 }
+
+func (h forMembers) HiddenOutline(a property.Audience) (*summary.Summary, error) {
+	return summary.OutlineOf(h.records[:len(h.records)*one(a == property.Members)]), nil
+}
+
+// hide gives a member some records that its tiers do not count, and publishes that.
+func (w *world) hide(member int, texts ...string) {
+	o := w.owners[member]
+	var st manifesttest.Store
+	public := len(o.records)
+	st.Apply(o.records)
+	for i, text := range texts {
+		w.add(member, fmt.Sprint("hidden", i), 100_000_000, text)
+	}
+	cfg := st.Config(wire.NodeID(member), w.members.Keys[member])
+	cfg.Snapshot = func() manifest.Snapshot { return forMembers{st.Snapshot(), o.records[public:]} }
+	w.publishBy(cfg, 2)
+}
+
+// fallSilent lets a member's beat lapse, while its machine goes on answering.
+func (w *world) fallSilent(member int) {
+	w.now = w.now.Add(time.Minute)
+	w.view.Write(func(s *view.State) {
+		for id, o := range w.owners {
+			if id != member {
+				s.Set(o.manifest, w.now)
+			}
+		}
+	})
+}
+
+func TestASilentMemberThatAnswersIsWeighedByItsOwnStatistics(t *testing.T) {
+	for _, size := range [][2]int{{3, 0}, {2, 2}} {
+		w, req := uneven(t, size[0], size[1])
+		last := len(w.owners) - 1
+		w.owners[last].records = w.owners[last].records[:1] // its tiers still have the rest
+		w.fallSilent(last)
+		r, _ := w.search(req)
+		wantMissing(t, r, coverage.Complete)
+		wantWeights(t, fmt.Sprint(size), r.Weights, w.oneIndex(req), 0)
+	}
+}
+
+func TestASilentMemberWithHiddenRecordsIsAskedInALargeAlliance(t *testing.T) {
+	w, req := uneven(t, 3, 61)
+	req.HasToken = true
+	w.hide(5, slices.Repeat([]string{"diesel"}, 2000)...)
+	w.fallSilent(5)
+	r, _ := w.search(req)
+	wantWeights(t, "hidden", r.Weights, w.oneIndex(req), rounding)
 }
