@@ -22,6 +22,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 | A record can follow its delete if the network holds a packet for over 9 s | [record-waits-in-the-uplink](record-waits-in-the-uplink.md) |
 | A failed write can show and then vanish, with no paired mirror | [failed-write-seen-and-gone](failed-write-seen-and-gone.md) |
 | False statistics can sway the order by relevance | [weights-not-of-one-index](weights-not-of-one-index.md) |
+- [Weights passed over an archive whose mirror answered](weights-passed-over-a-mirror.md)
 | A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
 | One liar can give a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
@@ -520,6 +521,9 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A salvage revived shelved records](a-salvage-revived-shelved-records.md)
 - [A shelf stayed retiring, and nothing said why](a-shelf-stayed-retiring-without-a-reason.md)
 - [A shelf that got slow by degrees had searches refused](a-slow-shelf-had-searches-refused.md)
+- [A hedge cancelled the call of the sound shelf](hedge-cancelled-the-sound-shelf.md)
+- [A shelf with a slow disk spent all the hedges of a quiet archive](slow-disk-spent-the-hedges.md)
+- [Shares made a page need a shelf that could not reach it](shares-needed-a-stopped-shelf.md)
 - [One shelf that could not write stopped a restore](one-full-shelf-stopped-a-restore.md)
 - [Readers were not told of lost shelves](readers-were-not-told-of-lost-shelves.md)
 - [Shelves gave up records that could be read](shelves-gave-up-readable-records.md)

@@ -14,8 +14,8 @@ type Client struct {
 	Stats Stats
 
 	host Host
-	// spare is how many calls have been made beyond hedgeEvery for each that was a hedge.
-	spare         atomic.Int64
+	// debt is how many more calls must be made for there to have been hedgeEvery for each early hedge.
+	debt          atomic.Int64
 	latest        atomic.Pointer[roll]
 	transfers     atomic.Uint64 // the last Request.Transfer
 	expectedUntil atomic.Int64  // see ExpectSegments

@@ -2,13 +2,10 @@ package shelf
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/transport/admission"
@@ -30,11 +27,6 @@ const (
 	defaultWithin = 10 * time.Second
 	// overdue is how old an open call must be at the end of its read, for its shelf to have missed it.
 	overdue = 50 * time.Millisecond
-	// One call in hedgeEvery may be a hedge, so that an overload is not made worse. Up to hedgeBurst can be saved up.
-	// Those that stand in for a silent shelf are free.
-	hedgeEvery, hedgeBurst = 20, 50
-	// crowded is how many more open calls a segment's first shelf must have than another, for that to be asked instead.
-	crowded = 6
 	// wideCalls is how many calls at once are Unhurried.
 	wideCalls = 12
 )
@@ -47,15 +39,15 @@ type question interface {
 	take(segments []int, payload []byte) error
 }
 
-// ranked is a question whose replies can make those about other segments needless.
+// ranked is a question whose replies can make those about other segments needless. It can take several about one segment.
 type ranked interface {
 	// outranks reports whether that has happened to a segment. It then stays so.
 	outranks(segment int) bool
 }
 
 // scatter puts a question to one copy of each of some segments, with one call for each shelf. It turns to other copies
-// when a call fails or is slow. The question takes exactly one reply for each segment that it has not outranked, since calls
-// that share a segment with a reply are cancelled. It belongs to one goroutine.
+// when a call fails or is slow (hedge.go). No call is cancelled while one of its segments lacks an answer, so a hedge can only help.
+// A question that is not ranked takes exactly one reply for each segment (settle.go). A scatter belongs to one goroutine.
 type scatter struct {
 	*Client
 	Patience
@@ -68,6 +60,7 @@ type scatter struct {
 
 	copies  []copies // by segment
 	calls   []*call  // those that are open
+	held    []answer // each waits for the end of a call that shares its segments
 	lost    []loss
 	inbox   inbox[*call]
 	arrived []arrival[*call]
@@ -76,8 +69,11 @@ type scatter struct {
 	parts, frame []byte
 }
 
-// copies has a bit for each of a segment's Copies.
-type copies struct{ asked, failed uint8 }
+// copies is what has become of the calls about a segment.
+type copies struct {
+	asked, failed uint8 // a bit for each of its Copies
+	answered      bool  // by a reply that was taken or is held
+}
 
 // loss is some segments that no copy has answered for.
 type loss struct {
@@ -93,17 +89,13 @@ type call struct {
 	slowAt   time.Duration // when to consider a hedge
 	class    cost
 	lane     Lane
-	whole    bool // it carries all their deletions
-	sole     bool // one of its segments has no other copy to turn to
-	cancel   func()
-}
-
-// interval returns how soon to look whether a call is slow. It is the same for all of a wide wave, which then wakes its caller once.
-func (s *scatter) interval(c *call) time.Duration {
-	if c.class == cheap && !c.sole {
-		return s.patience(c)
-	}
-	return pollEvery
+	// depth is how many slow calls it stands in for. Of two that share a segment, the deeper has only segments of the other.
+	depth  int
+	hedged bool // others stand in for it
+	trial  bool // its shelf is one to avoid
+	whole  bool // it carries all their deletions
+	sole   bool // one of its segments has no other copy to turn to
+	cancel func()
 }
 
 var scatters = sync.Pool{New: func() any { return new(scatter) }}
@@ -129,75 +121,21 @@ func (s *scatter) close() {
 		if c := s.calls[0]; s.host.Now()-c.sentAt > overdue {
 			s.peers[c.shelf].missed.Add(1)
 		}
-		s.abandon(s.calls[0])
+		s.leave(s.calls[0])
 	}
 	clear(s.arrived)
-	s.Patience, s.table, s.question, s.lost = Patience{}, nil, nil, nil
+	s.Patience, s.table, s.question, s.held, s.lost = Patience{}, nil, nil, nil, nil
 	scatters.Put(s)
-}
-
-// unused returns a bit for each of a segment's copies that is not being asked, and has not failed.
-func (s *scatter) unused(segment int) uint8 {
-	return uint8(1<<len(s.table.Segments[segment].Copies)-1) &^ (s.copies[segment].asked | s.copies[segment].failed)
-}
-
-// choose returns the shelf that is best asked about a segment, or -1 if each has been.
-func (s *scatter) choose(segment int, now time.Duration) (best int) {
-	const silence = 1 << 20
-	best, least, unused := -1, 0, s.unused(segment)
-	for i, shelf := range s.table.Segments[segment].Copies {
-		if unused>>i&1 == 0 {
-			continue
-		}
-		if len(s.table.Segments[segment].Copies) == 1 {
-			return shelf
-		}
-		p := s.peers[shelf]
-		burden := int(p.open.Load()) + min(i, 1)*crowded
-		if s.class == costly { // each segment is then as much work as a call
-			burden += len(s.groups[shelf]) / 2
-		}
-		if s.silent(&s.table.Shelves[shelf], p, now) {
-			burden += silence
-		} else if s.avoids(p, segment, now) {
-			burden += silence / 2
-		}
-		if burden <= crowded {
-			return shelf
-		}
-		if best < 0 || burden < least {
-			best, least = shelf, burden
-		}
-	}
-	return best
-}
-
-// avoids reports whether another copy of a segment is much faster or steadier than a shelf. It is still tried now and then, to learn when that ends.
-func (s *scatter) avoids(p *peer, segment int, now time.Duration) bool {
-	const tryEvery = time.Second
-	return now < time.Duration(p.calledAt.Load())+tryEvery &&
-		slices.ContainsFunc(s.table.Segments[segment].Copies, func(other int) bool {
-			return p.lagsBehind(s.peers[other]) || p.halts() && !s.peers[other].halts()
-		})
-}
-
-// patience returns how long a call may take before it is slow. It goes by the fastest copy, since a shelf that is always slow is never
-// slower than usual, and leaves the others half of the time.
-func (s *scatter) patience(c *call) time.Duration {
-	least := min(s.peers[c.shelf].patience(c.class), (s.deadline-c.sentAt)/2)
-	for _, other := range s.table.Segments[c.segments[0]].Copies {
-		if s.peers[c.shelf].lagsBehind(s.peers[other]) {
-			least = min(least, s.peers[other].patience(c.class))
-		}
-	}
-	return max(least, leastPatience[cheap])
 }
 
 // begin starts on a question. No call of an earlier one may be open.
 func (s *scatter) begin(q question, class cost) { s.question, s.class, s.hedged = q, class, false }
 
 // send asks about segments. If one has no copy left to ask, it sends nothing and reports false.
-func (s *scatter) send(segments []int) bool {
+func (s *scatter) send(segments []int) bool { return s.sendAt(0, segments) }
+
+// sendAt is send for calls of some depth.
+func (s *scatter) sendAt(depth int, segments []int) bool {
 	now := s.host.Now()
 	for i := range s.groups {
 		s.groups[i] = s.groups[i][:0]
@@ -215,10 +153,11 @@ func (s *scatter) send(segments []int) bool {
 	if calls >= wideCalls {
 		class, lane = max(class, wide), Unhurried
 	}
+	s.mark(segments, false)
 	all := make([]int, 0, len(segments))
 	for shelf, group := range s.groups {
 		if all = append(all, group...); len(group) > 0 {
-			s.call(&call{shelf: shelf, segments: all[len(all)-len(group):], class: class, lane: lane}, now)
+			s.call(&call{shelf: shelf, segments: all[len(all)-len(group):], class: class, lane: lane, depth: depth}, now)
 		}
 	}
 	return true
@@ -231,14 +170,14 @@ func (s *scatter) call(c *call, now time.Duration) {
 	s.frame = req.Append(s.frame[:0])
 	for _, segment := range c.segments {
 		s.copies[segment].asked |= s.bit(segment, c.shelf)
-		c.sole = c.sole || s.unused(segment) == 0
+		c.sole, c.trial = c.sole || s.unused(segment) == 0, c.trial || s.inferior(p, segment)
 	}
 	c.sentAt = now
 	c.slowAt, s.calls = now+s.interval(c), append(s.calls, c)
 	p.calledAt.Store(int64(now))
 	s.Stats.Calls.Add(1)
-	if s.spare.Load() < hedgeEvery*hedgeBurst {
-		s.spare.Add(1)
+	if s.debt.Load() > 0 {
+		s.debt.Add(-1)
 	}
 	p.open.Add(1)
 	p.waiting.CompareAndSwap(0, int64(now)+1)
@@ -270,11 +209,6 @@ func (s *scatter) end(c *call) bool {
 	return true
 }
 
-func (s *scatter) abandon(c *call) {
-	s.end(c)
-	c.cancel()
-}
-
 // ask is begin, send and await.
 func (s *scatter) ask(q question, class cost, segments []int) error {
 	if s.begin(q, class); !s.send(segments) {
@@ -284,9 +218,14 @@ func (s *scatter) ask(q question, class cost, segments []int) error {
 }
 
 // await returns once the question has taken a reply for each segment that was sent.
-func (s *scatter) await() error { return s.awaitWave(&wave{}) }
+func (s *scatter) await() error {
+	if err := s.awaitWave(&wave{}); err != nil {
+		return err
+	}
+	return s.bearLosses()
+}
 
-// awaitWave is await, but may return once a wave is over.
+// awaitWave returns once no call is open, or a wave is over.
 func (s *scatter) awaitWave(w *wave) error {
 	for prompt := len(s.calls) == 0 || s.calls[0].sentAt >= w.sentAt; ; {
 		s.arrived = s.inbox.take(s.arrived)
@@ -296,11 +235,11 @@ func (s *scatter) awaitWave(w *wave) error {
 			}
 		}
 		now := s.host.Now()
-		if !prompt || len(s.lost) > 0 {
+		if !prompt || len(s.lost) > 0 || s.hedged {
 			s.leaveStragglers(now)
 		}
-		if len(s.calls) == 0 {
-			return s.bearLosses()
+		if err := s.takeHeld(); err != nil || len(s.calls) == 0 {
+			return err
 		}
 		if s.Stop != nil && s.Stop() {
 			return index.ErrStopped
@@ -323,134 +262,4 @@ func (s *scatter) awaitWave(w *wave) error {
 		}
 		prompt = s.inbox.wait(answers, next-now) && prompt
 	}
-}
-
-// needless reports whether the question has outranked all of some segments.
-func (s *scatter) needless(segments []int) bool {
-	q, ok := s.question.(ranked)
-	return ok && !slices.ContainsFunc(segments, func(segment int) bool { return !q.outranks(segment) })
-}
-
-// leaveStragglers ends the calls that are needless. It also ends those that wait for a shelf which was down, once
-// that has had time to show that it is back: a planner can do more with a failure than with silence.
-func (s *scatter) leaveStragglers(now time.Duration) {
-	for _, c := range slices.Backward(s.calls) {
-		if s.needless(c.segments) {
-			s.abandon(c)
-		} else if c.sole && s.peers[c.shelf].down.Load() && now-c.sentAt > (s.deadline-c.sentAt)/4 {
-			c.cancel()
-			s.inbox.put(arrival[*call]{call: c, err: ErrUnreachable})
-		}
-	}
-}
-
-// bearLosses returns an error if a segment that was lost is needed.
-func (s *scatter) bearLosses() error {
-	for _, l := range s.lost {
-		if !s.needless(l.segments) {
-			return s.giveUp(l.shelf, l.cause)
-		}
-	}
-	s.lost = nil
-	return nil
-}
-
-func (s *scatter) receive(a arrival[*call]) error {
-	c, err := a.call, a.err
-	if !s.end(c) {
-		return nil
-	}
-	var payload []byte
-	if err == nil {
-		payload, err = payloadOf(a.reply)
-	}
-	if err == nil {
-		err = s.question.take(c.segments, payload)
-	}
-	failed := c.segments
-	switch {
-	case err == nil:
-		s.peers[c.shelf].confirm(s.table, c.segments)
-		s.peers[c.shelf].took(c.class, a.at-c.sentAt)
-		s.peers[c.shelf].ended(false)
-		s.cancelRivals(c)
-		return nil
-	case errors.Is(err, errLacksDeletions) && !c.whole:
-		s.call(&call{shelf: c.shelf, segments: c.segments, class: c.class, whole: true}, s.host.Now())
-		return nil
-	case errors.Is(err, errLacksFile) && len(a.reply) > 1:
-		failed = nil
-		for r := wire.NewReader(a.reply[1:]); r.Len() > 0 && r.Err() == nil; {
-			failed = append(failed, c.segments[r.Int(len(c.segments)-1)])
-		}
-	}
-	s.Stats.Failures.Add(1)
-	s.peers[c.shelf].missed.Add(1)
-	for _, segment := range failed {
-		s.copies[segment].failed |= s.bit(segment, c.shelf)
-	}
-	var lost []int
-	s.send(slices.DeleteFunc(s.unasked(c.segments, nil), func(segment int) bool {
-		if s.unused(segment) == 0 {
-			lost = append(lost, segment)
-		}
-		return s.unused(segment) == 0
-	}))
-	if lost == nil {
-		return nil
-	}
-	if _, may := s.question.(ranked); !may {
-		return s.giveUp(c.shelf, err)
-	}
-	s.lost = append(s.lost, loss{lost, c.shelf, err})
-	return nil
-}
-
-func (s *scatter) giveUp(shelf int, cause error) error {
-	s.Stats.Unavailable.Add(1)
-	return fmt.Errorf("%w: %w", ErrUnavailable, blame(&s.table.Shelves[shelf], cause))
-}
-
-// unasked returns those of some segments that are neither in an open call nor among the answered.
-func (s *scatter) unasked(segments, answered []int) (left []int) {
-	for _, segment := range segments {
-		if s.copies[segment].asked == 0 && !slices.Contains(answered, segment) {
-			left = append(left, segment)
-		}
-	}
-	return left
-}
-
-// cancelRivals ends the calls that share a segment with one that was answered, and asks again about their other segments.
-func (s *scatter) cancelRivals(answered *call) {
-	for _, segment := range answered.segments {
-		for s.copies[segment].asked != 0 {
-			rival := s.calls[slices.IndexFunc(s.calls, func(c *call) bool { return slices.Contains(c.segments, segment) })]
-			if s.abandon(rival); rival.sentAt < answered.sentAt {
-				s.peers[rival.shelf].ended(true)
-			}
-			s.send(s.unasked(rival.segments, answered.segments)) // the rival's own shelf is left to ask
-		}
-	}
-}
-
-// hedge puts the segments of each slow call to their other copies too, and returns when to look again.
-func (s *scatter) hedge(now time.Duration) (next time.Duration) {
-	next = s.deadline
-	for _, c := range s.calls {
-		if p := s.peers[c.shelf]; now >= c.slowAt && c.sole {
-			c.slowAt = s.deadline
-		} else if now >= c.slowAt {
-			c.slowAt = now + s.interval(c)/2
-			silent, before := s.silent(&s.table.Shelves[c.shelf], p, now), len(s.calls)
-			if (silent || now-c.sentAt >= s.patience(c) && s.spare.Load() >= hedgeEvery) && s.send(c.segments) {
-				c.slowAt, s.hedged = s.deadline, true
-				if s.Stats.Hedges.Add(1); !silent {
-					s.spare.Add(-hedgeEvery * int64(len(s.calls)-before))
-				}
-			}
-		}
-		next = min(next, c.slowAt)
-	}
-	return next
 }

@@ -93,8 +93,8 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 	} else {
 		err = s.askAll(f, own)
 	}
-	if err == nil {
-		err = s.askForRest(f)
+	if err == nil && s.chooseRest(f) {
+		err = s.ask(s, cheap, s.chosen)
 	}
 	if err != nil {
 		return err

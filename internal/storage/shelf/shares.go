@@ -43,20 +43,46 @@ func (s *search) shareOfChosen(now time.Duration) int {
 	return max((sharedPages*limit+calls-1)/calls, leastShare)
 }
 
-// askForRest asks for a whole page wherever a short reply ended before the page does. No call may be open.
-func (s *search) askForRest(f index.Fetch) error {
+// endsEarly reports whether a short reply ended before the page does.
+func (s *search) endsEarly(r shortReply) bool {
 	hits := s.result.Hits
-	again := slices.DeleteFunc(s.short, func(r shortReply) bool {
-		return len(hits) == s.page.Limit && !before(&r.last, &hits[len(hits)-1])
-	})
-	if len(again) == 0 {
-		return nil
+	return len(hits) < s.page.Limit || before(&r.last, &hits[len(hits)-1])
+}
+
+// chooseRest prepares to ask for a whole page wherever a reply ended early. It reports whether any did.
+func (s *search) chooseRest(f index.Fetch) bool {
+	again := slices.DeleteFunc(s.short, func(r shortReply) bool { return !s.endsEarly(r) })
+	if s.short = nil; len(again) == 0 {
+		return false
 	}
 	s.chosen = s.chosen[:0]
 	for _, r := range again {
 		s.chosen = append(s.chosen, r.segments...)
 	}
-	s.shares, s.page.Count = shares{}, false
+	slices.Sort(s.chosen)
+	s.chosen, s.page.Count = slices.Compact(s.chosen), false
 	s.prepare(len(again), s.page.Limit, f)
-	return s.ask(s, cheap, s.chosen)
+	return true
+}
+
+// awaitWithRest ends a search in waves, of which w was the last. It asks for the rest before it waits for a straggler or
+// counts a loss, since the rest may outrank those.
+func (s *search) awaitWithRest(w wave, f index.Fetch) error {
+	for s.shared {
+		if err := s.awaitWave(&w); err != nil {
+			return err
+		}
+		var ok bool
+		if s.chooseRest(f) {
+			if w, ok = s.sendWave(s.chosen); !ok {
+				return ErrUnavailable
+			}
+		} else if s.leaveStragglers(s.host.Now()); len(s.calls) == 0 {
+			break
+		} else {
+			w = wave{endsIf: func() bool { return slices.ContainsFunc(s.short, s.endsEarly) }}
+		}
+	}
+	s.leaveStragglers(s.host.Now())
+	return s.await()
 }

@@ -35,6 +35,7 @@ func (s *search) askInWaves(f index.Fetch, q query.Parts) error {
 	// Words with no area that have no match among the head's own records are taken to be sparse.
 	anywhere := q.Intersects == nil && q.Within == nil
 	sparse, futile := anywhere && len(q.Rest) > 0 && len(s.result.Hits) == 0, false
+	var w wave
 	for shelves := firstWave; len(s.left) > 0; shelves *= waveGrowth {
 		segments, wide := len(s.left), anywhere && s.leftSpans(wideCalls)
 		s.rare = len(s.result.Hits) <= rareBodies && !s.result.More && (sparse || shelves > firstWave)
@@ -44,8 +45,8 @@ func (s *search) askInWaves(f index.Fetch, q query.Parts) error {
 		case sparse && wide:
 			segments, shelves, futile = front(s.left), len(s.peers), true
 		}
-		w, ok := s.sendWave(s.nextWave(segments, shelves, f))
-		if !ok {
+		var ok bool
+		if w, ok = s.sendWave(s.nextWave(segments, shelves, f)); !ok {
 			return ErrUnavailable
 		}
 		before := len(s.left)
@@ -65,8 +66,7 @@ func (s *search) askInWaves(f index.Fetch, q query.Parts) error {
 			futile = futile || full && (shelves > firstWave || wide && len(s.left) > before*3/4) || !wide && len(s.result.Hits) == 0
 		}
 	}
-	s.leaveStragglers(s.host.Now())
-	return s.await()
+	return s.awaitWithRest(w, f)
 }
 
 // leftSpans reports whether the segments that are left are on so many shelves.
@@ -143,6 +143,7 @@ type wave struct {
 	sentAt time.Duration
 	calls  int
 	overAt time.Duration // or zero, until most of them have been answered
+	endsIf func() bool   // or nil
 }
 
 // sendWave is send for a wave after which more may be asked. A lone call gets twice its shelf's usual time, and a wave
@@ -160,6 +161,9 @@ func (s *scatter) sendWave(segments []int) (w wave, ok bool) {
 // It is so once three in four have been answered, and the rest have had half as long again.
 func (w *wave) awaits(calls []*call, now time.Duration) (answers int, until time.Duration) {
 	const never, leastGrace = time.Duration(math.MaxInt64), 10 * time.Millisecond
+	if w.endsIf != nil && w.endsIf() {
+		return 0, now
+	}
 	if w.calls == 0 {
 		return len(calls), never
 	}

@@ -61,6 +61,8 @@ type machine struct {
 	session    *server.Session
 	paused     bool
 	lag        time.Duration // of its replies
+	work       time.Duration // before it replies to a read, while it answers pings and surveys at once
+	fails      bool          // at the end of that time
 	behind     time.Duration // what it tells a head
 }
 
@@ -119,19 +121,27 @@ func (r *rig) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func(
 	}
 	r.mu.Lock()
 	m := *r.shelves[to.Key[0]]
-	if req, err := shelf.ParseRequest(request); err == nil && r.watcher != nil {
+	req, err := shelf.ParseRequest(request)
+	if err == nil && r.watcher != nil {
 		r.watcher(&req)
 	}
 	r.mu.Unlock()
+	reads := slices.Contains([]shelf.Op{shelf.OpSearch, shelf.OpBodies, shelf.OpFind, shelf.OpStats}, req.Op)
 	if m.server == nil {
 		done(nil, shelf.ErrUnreachable)
+	} else if reads && m.fails {
+		time.AfterFunc(m.work, func() { done(nil, shelf.ErrUnreachable) })
+	} else if reads && m.work > 0 && !m.paused {
+		return m.session.Handle(bytes.Clone(request), func(reply []byte) {
+			reply = append(req.AppendLag(nil, m.behind), reply...)
+			time.AfterFunc(m.work+m.lag, func() { done(reply, nil) })
+		})
 	} else if m.lag > 0 {
 		return m.session.Handle(bytes.Clone(request), func(reply []byte) {
 			reply = bytes.Clone(reply)
 			time.AfterFunc(m.lag, func() { done(reply, nil) })
 		})
 	} else if !m.paused {
-		req, _ := shelf.ParseRequest(request)
 		return m.session.Handle(bytes.Clone(request), func(reply []byte) { done(append(req.AppendLag(nil, m.behind), reply...), nil) })
 	}
 	return func() {}

@@ -150,3 +150,30 @@ func TestAPageThatEndsWithAShareHasMore(t *testing.T) {
 		}
 	})
 }
+
+// A wave's shares leave the page short, or fill it with older hits, until the shelf that has most of it is asked again.
+func TestSharesMakeNoPageNeedAShelfThatCannotReachIt(t *testing.T) {
+	withOneCopy(t, 16, 6000, func(r *rig) {
+		for name, fault := range map[string]func(*machine){"paused": func(m *machine) { m.paused = true }, "unreachable": func(m *machine) { m.server = nil }} {
+			rng := rand.New(rand.NewPCG(1, 1))
+			for turn := range 400 {
+				i := turn % len(r.shelves)
+				q, err := query.ParseText(fmt.Sprint("w", 5+rng.IntN(45), " OR w", 5+rng.IntN(45)))
+				r.must(err)
+				p, sound := query.Page{Limit: 5 + rng.IntN(50), Order: query.Order(rng.IntN(2))}, *r.shelves[i]
+				snap := r.head.Snapshot()
+				within := func(d time.Duration) error {
+					return snap.For(property.Own).SearchWithin(new(store.Result), q, p, store.Fetch{}, shelf.Patience{Within: d})
+				}
+				r.change(i, fault)
+				if within(240*time.Millisecond) == nil { // too short for shares
+					if err := within(time.Second); err != nil {
+						r.Fatalf("%v, %+v, with a shelf %s: %v", q, p, name, err)
+					}
+				}
+				r.change(i, func(m *machine) { *m = sound })
+				snap.Release()
+			}
+		}
+	})
+}
