@@ -16,7 +16,7 @@ FAULTS = [
     Fault("Hiding: a merge hands the census on", "storage/index/outline.go", "return dropped == 0 }", "return true }", (Tests("storage/store", "TestNoEarlierVersionOfAHiddenRecord"),)),
     Fault("Hiding: the tiers keep the words", "summary/manifest/upkeep.go", "now >= p.keysAt:", "false:"),
     Fault("Hiding: it does not wait", "node/core/write.go", "w.deleted = append(w.deleted, r.ID)", "", COMMANDS),
-    Fault("Hiding: a second attempt does not wait", "node/api/sourceimport.go", "append(ops, hidden...)", "append(ops, hidden[:0]...)", COMMANDS),
+    Fault("Hiding: a second attempt does not wait", "node/api/commit.go", "hidingsLeftOut(asked, ops, snap.Clock())...)", "hidingsLeftOut(nil, ops, snap.Clock())...)", COMMANDS),
     Fault("Summary: a write's hidden records count as public", "summary/manifest/hiding.go", "records: of[property.Public], hidden", "records: records, hidden"),
     Fault("Members: the atlas rules their records out", "summary/manifest/hidden.go", "members = a.members\n", ""),
     Fault("Members: a proof rules their records out", "summary/manifest/judge.go", "\tj.rejoin()\n", ""),

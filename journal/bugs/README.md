@@ -908,3 +908,5 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A node that owed a home lease applied no delete of a followed source](owing-node-stopped-a-sources-deletes.md)
 - [Counts and suggestions gave a record's text after its delete](counts-and-suggestions-outlasted-a-delete.md)
 - [After read errors at a start, followers were not told of a delete](unread-audience-hid-a-delete.md)
+- [A hiding that was sent again waited for no debt](resent-hiding-waited-for-nothing.md)
+- [`publish --new-rows` failed at a node that was cut off, and took effect](publish-new-rows-was-not-queued.md)

@@ -14,7 +14,9 @@
 
 A plain count holds nothing, since it has no record's values.
 
-**What remains.** The 400 of a bad `PATCH` can quote a stored time to the writer, under no permit. Extents and queryables come from manifests, and lag as those do.
+The 400 of a bad `PATCH` can quote a stored time, so it leaves under the echo's permit.
+
+**What remains.** A machine of a pair passes on such a 400 of its leader's under no permit. Extents and queryables come from manifests, and lag as those do.
 
 **Cost.** A delete waits for the counts and suggestions that are under way, and then for a round trip. If their planner stops, it waits for their deadline and 9 s. Each such ask may cost one message for its release. Counts by group for a client on another machine end after 8 s, and not 10. No format changes.
 

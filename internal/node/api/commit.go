@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/idset"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node"
 	"tidewater/internal/node/core"
@@ -74,10 +75,31 @@ func (s *server) awaitSafe(w http.ResponseWriter, r *http.Request) error { retur
 // A plan chooses ops by what is stored.
 type plan func(*store.Snapshot) ([]store.Op, error)
 
-// commitChosen is commit for the ops of a plan, which must be among ids and may be none: it is then awaitSafe.
-// No other write to any of ids takes effect between the making of the plan and its ops.
-func (s *server) commitChosen(w http.ResponseWriter, r *http.Request, ids idset.Set, p plan) error {
-	return s.writeInTurn(w, r, batch{ids: ids, plan: p})
+// commitChosen is commit for the ops of a plan, whose ids must be among those asked for. There may be none: it is then awaitSafe.
+// No other write to any of those takes effect between the making of the plan and its ops.
+func (s *server) commitChosen(w http.ResponseWriter, r *http.Request, asked []store.Op, p plan) error {
+	return s.writeInTurn(w, r, batch{ids: idsOf(asked), plan: func(snap *store.Snapshot) ([]store.Op, error) {
+		ops, err := p(snap)
+		return append(ops, hidingsLeftOut(asked, ops, snap.Clock())...), err
+	}})
+}
+
+// hidingsLeftOut returns a core.HiddenAlready for each hiding that was asked for, and is not written. An earlier attempt may have made it, so
+// the reply waits for that one's readers and debt, whatever the plan's reason.
+func hidingsLeftOut(asked, written []store.Op, clock record.Time) (waits []store.Op) {
+	var ids idset.Set
+	for _, op := range asked {
+		if op.Kind != store.Entry && (!op.Restricts() || property.AccessOf(op.Record).At(clock) == property.Public) {
+			continue
+		}
+		if ids == nil {
+			ids = idsOf(written)
+		}
+		if !ids.HasAny([]uint64{idset.Hash(op.ID)}) {
+			waits = append(waits, core.HiddenAlready(op.ID))
+		}
+	}
+	return waits
 }
 
 func (s *server) choose(p plan) ([]store.Op, error) {
@@ -109,6 +131,9 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 	ctx := node.WaitingSince(r.Context(), time.Now())
 	s.order.InEpoch(s.epoch())
 	err := placeIn(ctx).InTurn(b.ids, b.plan != nil, func(queued func()) (err error) {
+		if b.echo != nil {
+			b.echo.Fill(b.ids, 0) // a delete that ends from now on waits for the echo, or for a refusal
+		}
 		if b.plan != nil {
 			if b.ops, err = s.choose(b.plan); err != nil {
 				return err
@@ -122,9 +147,6 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 			if b.ops[0].Queued = queued; b.ops[0].Kind == store.Delete {
 				endDelete = s.node.Permits().BeginDelete()
 			}
-		}
-		if b.echo != nil {
-			b.echo.Fill(b.ids, 0) // a delete that ends from now on waits for the echo
 		}
 		if ack, err = s.write(ctx, b.ops); b.echo != nil {
 			b.echo.Fill(b.ids, ack.Token.Seq)

@@ -103,12 +103,12 @@ func TestNoRouteSendsARecordsTextWithoutAPermit(t *testing.T) {
 			} else {
 				p.path = plain.Replace(pattern)
 			}
-			if got := replyTo(t, method, p, false); strings.Contains(got, canary) != p.tells {
+			if got := replyWith(t, canaryRecord, method, p, false); strings.Contains(got, canary) != p.tells {
 				t.Errorf("%s %s: want the text to be there: %v, and got %.300s", method, pattern, p.tells, got)
 			}
 			t.Run(method+" "+pattern, func(t *testing.T) {
 				t.Parallel()
-				if got := replyTo(t, method, p, true); strings.Contains(got, canary) {
+				if got := replyWith(t, canaryRecord, method, p, true); strings.Contains(got, canary) {
 					t.Errorf("with no permit it sends %.300s", got)
 				}
 			})
@@ -119,10 +119,10 @@ func TestNoRouteSendsARecordsTextWithoutAPermit(t *testing.T) {
 	}
 }
 
-// replyTo returns as much as arrives of a new node's reply.
-func replyTo(t *testing.T, method string, p probe, lapsed bool) string {
+// replyWith returns as much as arrives of the reply of a new node with one record.
+func replyWith(t *testing.T, stored, method string, p probe, lapsed bool) string {
 	f := start(t)
-	f.call(200, bulk, canaryRecord)
+	f.call(200, bulk, stored)
 	n := &canaryNode{fakeNode: f.fakeNode}
 	if n.lapsed.Store(lapsed); lapsed {
 		n.permits.Watch = func() func() error { return func() error { return errors.New("no lease") } }
@@ -174,6 +174,17 @@ func TestSlowCountsAreCutOffOnlyIfABucketHasLostARecord(t *testing.T) {
 		n.keys.Add(-lost)
 		if text, err := rest(); (err != nil) != (lost > 0) {
 			t.Errorf("with %d lost came %d bytes, and %v", lost, len(text), err)
+		}
+	}
+}
+
+func TestARefusalThatQuotesARecordNeedsAPermitToo(t *testing.T) {
+	const stored = "1987-06-05"
+	spanned := strings.Replace(canaryRecord, `"datetime":"2000-01-01T00:00:00Z"`, `"datetime":null,"start_datetime":"`+stored+`T00:00:00Z","end_datetime":"1988-01-01T00:00:00Z"`, 1)
+	for _, lapsed := range []bool{false, true} {
+		got := replyWith(t, spanned, http.MethodPatch, probe{path: ownPath + "/items/r0", body: `{"properties":{"datetime":"2001-01-01T00:00:00Z"}}`}, lapsed)
+		if strings.Contains(got, stored) == lapsed {
+			t.Errorf("with its permit lapsed %v: %s", lapsed, got)
 		}
 	}
 }

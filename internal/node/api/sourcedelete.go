@@ -42,7 +42,7 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var result sources.Deletion
-	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {
+	err := s.commitChosen(w, r, deletes, func(snap *store.Snapshot) (ops []store.Op, _ error) {
 		changed, epoch := make([]bool, len(deletes)), s.epoch()
 		if err := snap.GetAll(deletes, func(i int, stored []byte) {
 			v := asked.Records[i]

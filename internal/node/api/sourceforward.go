@@ -53,7 +53,7 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := s.commitChosen(w, r, idsOf(written), f.plan); err != nil {
+	if err := s.commitChosen(w, r, written, f.plan); err != nil {
 		return err
 	}
 	snap, err := s.node.Snapshot()

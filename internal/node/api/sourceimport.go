@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"net/http"
 
-	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/core"
 	"tidewater/internal/storage/store"
 )
 
@@ -70,7 +68,7 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 		return ops, err
 	}
 	if !dryRun {
-		err = s.commitChosen(w, r, idsOf(rows), plan)
+		err = s.commitChosen(w, r, rows, plan)
 	} else if _, err = s.choose(plan); err == nil {
 		err = s.awaitSafe(w, r)
 	}
@@ -145,7 +143,6 @@ func planImport(snap *store.Snapshot, rows []store.Op, intent sources.Intent) (o
 		return nil, result, err
 	}
 	result.Conflicts, result.Kept = []sources.Conflict{}, []string{}
-	var hidden []store.Op // perhaps by an earlier attempt, whose wait for searches this one must share
 	for i, row := range rows {
 		if verdicts[i] == sources.Added && intent.Rival.Bars(row.Record) {
 			verdicts[i] = sources.Kept
@@ -158,9 +155,7 @@ func planImport(snap *store.Snapshot, rows []store.Op, intent sources.Intent) (o
 		case sources.Adopted:
 			result.Unchanged, result.Adopted = result.Unchanged+1, result.Adopted+1
 		case sources.Unchanged:
-			if result.Unchanged++; property.AccessOf(row.Record).At(snap.Clock()) != property.Public {
-				hidden = append(hidden, core.HiddenAlready(row.ID))
-			}
+			result.Unchanged++
 			continue
 		case sources.Foreign:
 			result.Unchanged, result.Foreign = result.Unchanged+1, result.Foreign+1
@@ -175,5 +170,5 @@ func planImport(snap *store.Snapshot, rows []store.Op, intent sources.Intent) (o
 		}
 		ops = append(ops, row)
 	}
-	return append(ops, hidden...), result, nil
+	return ops, result, nil
 }

@@ -42,7 +42,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 	s.imported.noteAsked(asked.Source)
 	named := naming(asked.IDs)
 	var reply sources.Published
-	err := s.commitChosen(w, r, idsOf(named), func(snap *store.Snapshot) ([]store.Op, error) {
+	err := s.commitChosen(w, r, named, func(snap *store.Snapshot) ([]store.Op, error) {
 		all, errGuards := s.guardsIn(snap)
 		held := map[string]bool{}
 		ops, err := rewritten(snap, named, asked.Source, func(id string, w sources.Write) []byte {

@@ -44,7 +44,7 @@ func (s *server) restrictSource(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	reply := sources.Restricted{More: len(laxer) > 0}
-	err = s.commitChosen(w, r, idsOf(laxer), func(snap *store.Snapshot) (ops []store.Op, err error) {
+	err = s.commitChosen(w, r, laxer, func(snap *store.Snapshot) (ops []store.Op, err error) {
 		if len(laxer) == 0 { // only the snapshot of a plan is sure to have every acknowledged write
 			ops, err = laxerThan(snap, asked.Source, given.Parsed())
 			reply.More = len(ops) > 0
@@ -101,18 +101,16 @@ func laxerThan(snap *store.Snapshot, source string, given property.Access) (name
 // hideNamed is restrictSource for the own values of some records.
 func (s *server) hideNamed(w http.ResponseWriter, r *http.Request, asked sources.Restriction, own sources.Access) error {
 	named := naming(asked.IDs)
+	hidings := make([]store.Op, len(named))
+	for i, op := range named {
+		hidings[i] = core.HiddenAlready(op.ID)
+	}
 	var reply sources.Restricted
-	err := s.commitChosen(w, r, idsOf(named), func(snap *store.Snapshot) ([]store.Op, error) {
+	err := s.commitChosen(w, r, hidings, func(snap *store.Snapshot) ([]store.Op, error) {
 		ops, err := rewritten(snap, named, asked.Source, func(_ string, w sources.Write) []byte { return w.Hidden(own) })
 		err = cmp.Or(err, s.markUnedited(snap, ops))
 		ops = firstBytes(ops, cmp.Or(asked.MaxBytes, mostRestrictedBytes))
-		if reply = (sources.Restricted{Restricted: len(ops), More: len(ops) > 0}); len(ops) == 0 && err == nil {
-			err = snap.GetAll(named, func(i int, stored []byte) {
-				if sources.Of(stored) == asked.Source {
-					ops = append(ops, core.HiddenAlready(named[i].ID))
-				}
-			})
-		}
+		reply = sources.Restricted{Restricted: len(ops), More: len(ops) > 0}
 		return ops, err
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -19,7 +20,11 @@ import (
 func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int, b batch, op *store.Op) error {
 	b.echo = s.node.Permits().Open(r)
 	defer b.echo.Close()
-	if err := s.writeInTurn(w, r, b); err != nil {
+	err := s.writeInTurn(w, r, b)
+	if p, refused := errors.AsType[*problem](err); refused && p.status == http.StatusBadRequest { // it may quote the stored record
+		port.SendRecords(w, r, b.echo, func() { s.fail(w, r, err) })
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if queuedBy(r.Context()) != nil { // another copy of the node may have deleted the record

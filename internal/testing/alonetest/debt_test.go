@@ -108,3 +108,36 @@ func TestANodeThatOwesAppliesTheDeletesOfAFollowedSourceWithAHiddenRow(t *testin
 		return strings.Contains(p.read(200, "/network").Get("sources.0.problem").Str, "not yet saved")
 	})
 }
+
+// The second of each pair of requests finds nothing left to change.
+func TestNoRouteAcknowledgesADeleteOrAHidingWhileItsNodeOwes(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	p := startPair(t, withHomeLease)
+	p.takeOtherData()
+	const ofLog, batch = `,"tidewater:source":"log"`, `{"source":"boat","batch":{"number":1,"name":"1"}`
+	p.queue(200, "POST", "/import", clustertest.Sites("nest", 4, 2, ofLog))
+	p.queue(200, "POST", "/forward", batch+"}")
+	hiding := batch + `,"features":[` + clustertest.Sites("cast", 5, 1, clustertest.ForOwn) + "]}"
+	for _, request := range [][3]string{
+		{"POST", "/bulk", clustertest.Sites("pier", 1, 1, clustertest.ForOwn)},
+		{"PUT", "/items/pier0", clustertest.Sites("pier", 1, 1, clustertest.ForOwn)},
+		{"PATCH", "/items/pier1", `{"properties":{"tidewater:visibility":"own"}}`},
+		{"POST", "/delete", `{"records":[{"id":"absent","etag":"any"}]}`},
+		{"POST", "/delete", `{"records":[]}`},
+		{"POST", "/import", clustertest.Sites("nest", 4, 1, ofLog+clustertest.ForOwn)},
+		{"POST", "/restrict", `{"source":"log","visibility":"own","ids":["nest1"]}`},
+		{"POST", "/restrict", `{"source":"log","visibility":"own"}`},
+		{"POST", "/forward", batch + `,"deleted":["absent"]}`},
+		{"POST", "/forward", hiding},
+	} {
+		for range 2 {
+			p.queue(202, request[0], request[1], request[2])
+		}
+	}
+	p.queue(202, "PATCH", "/items/cast0", `{"properties":{"title":"edited on shore"}}`)
+	if _, reply := p.queue(202, "POST", "/forward", hiding); reply.Get("overtaken.#").Int() != 1 {
+		t.Error(reply)
+	}
+}

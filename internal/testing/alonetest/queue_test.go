@@ -206,3 +206,12 @@ func TestForwardSendsAgainWhatTheShoreHadQueuedAndLost(t *testing.T) {
 	clustertest.MustRun(t, append(forward, "--from", "start")...)
 	p.partnerFinds(map[string]int64{"haul": 3, "cast": 1})
 }
+
+func TestAChangeOfAGuardIsQueuedLikeAnyWrite(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	p := startPair(t, withHomeLease)
+	p.cutOff()
+	p.queue(202, "POST", "/publish", `{"source":"log","new_rows":"public"}`)
+}

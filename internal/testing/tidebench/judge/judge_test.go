@@ -271,6 +271,7 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"one that is then lacking":                    {func(s *story) { s.queue(200, 404) }, []Check{Saved}},
 		"one that is lost for no reason":              {func(s *story) { s.queue(410, 404) }, []Check{Saved}},
 		"one that is lost with its disk":              {func(s *story) { s.queue(410, 404); s.putBack(199, 201.5) }, nil},
+		"one that is untold with no new key":          {func(s *story) { s.queue(409, 200) }, []Check{Heals}},
 		"one that stays queued":                       {func(s *story) { s.queue(202, 200) }, []Check{Heals}},
 		"one that is queued unasked":                  {func(s *story) { s.queue(200, 200).MayQueue = false }, []Check{Writes}},
 		"an unconfirmed answer that is complete":      {func(s *story) { s.later.Coverage.UnconfirmedSince = time.Unix(1, 0) }, []Check{TrueCoverage}},
