@@ -210,6 +210,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [shares](shares.md) | Fair shares for clients |
 | [memory-budget](memory-budget.md) | A budget for the memory of requests |
 | [write-order](write-order.md) | Writes take effect in the order of arrival |
+| [alarm](alarm.md) | A reply that leaves on time, whatever its handler waits for |
 | [waking](waking.md) | A planner that wakes from a pause |
 | [admission](admission.md), in part | The owner's queue, greedy searches, and a first price set by queue delay |
 

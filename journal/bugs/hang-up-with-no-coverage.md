@@ -8,10 +8,10 @@
 
 **Fix.** The connection's writer still holds all of it. It now sends in its place the reply that a page which expired sooner gets, with its coverage, and then closes the connection.
 
-**Still open.** Under the node's own TLS the page has been encrypted, and no other bytes can take its place. Nor can any while an earlier reply on the connection is unacknowledged.
-To have the owners hold the records anew would work there, but would send records past the deadline, which a planner promises not to do.
-A node that is short of memory still cuts off a slow reader, and a request whose head has no room.
+[The alarm](../alarm.md) has since replaced this fix, and covers TLS too.
+
+**Still open.** A node that is short of memory still cuts off a slow reader, and a request whose head has no room.
 
 **Cost.** None.
 
-**Test.** `api.TestAPageThatExpiresJustBeforeItLeavesIsRefusedWithItsCoverage`, and `api.TestKnownHangUpUnderTLS`, which is expected to fail.
+**Test.** `api.TestAPageThatExpiresJustBeforeItLeavesIsRefusedWithItsCoverage`.

@@ -132,11 +132,7 @@ func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result) 
 			compress(w, s.http, s.Memory, func(w http.ResponseWriter, _ *http.Request) { send(w, status, jsonType, b) })
 		}
 	}
-	late := func() (int, []byte) {
-		withheld := result.Withheld()
-		withheld.Counts.Tables = make([]bucket.Table, len(result.Counts.Tables))
-		return s.countsReply(withheld)
-	}
+	late := func() (int, []byte) { return s.withoutRecords(result) }
 	sendSlowly(w, s.Memory, func() {
 		if status == http.StatusOK && s.TellsOfRecords() && result.Count > 0 {
 			sendHeld(w, s.http, s.lease, late, write)

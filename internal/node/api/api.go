@@ -87,6 +87,8 @@ type server struct {
 	gdalAliases  *aliases
 	unauthorized atomic.Uint64
 	overShare    atomic.Uint64
+	standbys     atomic.Uint64
+	lateReplies  atomic.Uint64
 }
 
 // A handler that returns an error has written nothing, unless it panicked.
@@ -123,7 +125,7 @@ func (s *server) handler() http.Handler {
 }
 
 func (s *server) routes() map[string]methods {
-	read, write, search := s.forReaders, s.forWriter, s.forSearchers(s.search)
+	read, write, search := s.forReaders, s.forWriter, s.forSearchers(s.onTime(s.search))
 	return map[string]methods{
 		"/{$}":                                  {"GET": read(s.landing)},
 		"/api":                                  {"GET": read(s.openAPI)},
@@ -138,7 +140,7 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}":                {"GET": read(s.collection)},
 		"/queryables":                           {"GET": read(s.queryables)},
 		"/collections/{archive}/queryables":     {"GET": read(s.queryables)},
-		"/collections/{archive}/schema":         {"GET": read(s.recordSchema)},
+		"/collections/{archive}/schema":         {"GET": read(s.onTime(s.recordSchema))},
 		"/collections/{archive}/bulk":           {"POST": write(s.bulk)},
 		"/collections/{archive}/restrict":       {"POST": write(fenced(s.restrictSource))},
 		"/collections/{archive}/publish":        {"POST": write(s.publish)},
@@ -149,15 +151,15 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/writes/{token}": {"GET": preferringAsync(write(s.confirm))},
 		"/collections/{archive}/items":          {"GET": search, "POST": write(s.create)},
 		"/collections/{archive}/items/{id...}": {
-			"GET": s.forSearchers(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
+			"GET": s.forSearchers(s.onTime(s.item)), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
 		},
-		"/collections/{archive}/thumbnails/{id...}": {"GET": s.forSearchers(s.thumbnail)},
+		"/collections/{archive}/thumbnails/{id...}": {"GET": s.forSearchers(s.onTime(s.thumbnail))},
 
 		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
 		"/map/{file...}":      {"GET": orNotSignedIn(`<a href="../sign-in">Sign in</a>`, read(s.mapPage))},
 		"/sign-out":           {"GET": signOut},
 		"/sign-in":            {"GET": orNotSignedIn(`<a href="map/">Back to the map</a>`, read(s.signIn))},
-		"/suggest":            {"GET": s.forSearchers(s.suggest)},
+		"/suggest":            {"GET": s.forSearchers(s.onTime(s.suggest))},
 		"/places":             {"GET": read(s.places)},
 		"/thesaurus":          {"GET": read(s.serveThesaurus)},
 		"/network":            {"GET": read(s.network)},

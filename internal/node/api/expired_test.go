@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/node/config"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/delivery"
@@ -76,9 +77,13 @@ func TestAPageThatExpiresWhileItIsMadeIsRefused(t *testing.T) {
 }
 
 func TestAPageThatExpiresJustBeforeItLeavesIsRefusedWithItsCoverage(t *testing.T) {
-	for _, size := range []int{1, delivery.MaxGathered} {
+	for i, size := range []int{1, delivery.MaxGathered, 1, 2 * delivery.MaxGathered} {
 		srv := expiring(t, size)
-		srv.Start()
+		if i < 2 {
+			srv.Start()
+		} else {
+			srv.StartTLS()
+		}
 		reply, err := srv.Client().Get(srv.URL)
 		if err != nil {
 			t.Fatal(err)
@@ -95,23 +100,15 @@ func TestAPageThatExpiresJustBeforeItLeavesIsRefusedWithItsCoverage(t *testing.T
 
 // expiring returns a server whose pages expire just before they leave.
 func expiring(t *testing.T, size int) *httptest.Server {
-	return unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s := &search{http: r, lease: leaseOf(r, -time.Millisecond)}
+	node := &server{cfg: new(config.Config)}
+	return unstarted(t, node.dispatch(methods{"GET": node.onTime(func(w *port.Timed, r *http.Request) error {
+		s, found := &search{http: r, lease: leaseOf(r, -time.Millisecond)}, &planner.Result{Hits: make([]planner.Hit, 1)}
 		defer s.lease.Close()
 		s.Memory = memory.NewBudget(transitBudget).Open()
-		s.sendUnlessExpired(w, &planner.Result{Hits: make([]planner.Hit, 1)}, nil, func() {
+		w.Hold(node.standby(r, geoJSONType, func() (int, []byte) { return s.withoutRecords(found) }))
+		s.sendUnlessExpired(w, found, nil, func() {
 			sendCompressed(w, r, s.Memory, geoJSONType, bytes.Repeat([]byte("gone"), size))
 		})
-	}), memory.NewBudget(transitBudget))
-}
-
-func TestKnownHangUpUnderTLS(t *testing.T) {
-	srv := expiring(t, 1)
-	srv.StartTLS()
-	defer srv.Close()
-	if reply, err := srv.Client().Get(srv.URL); err == nil {
-		_ = reply.Body.Close()
-		t.Fatalf("the reply is a %d, so docs/known-issues.md should not say that the node hangs up", reply.StatusCode)
-	}
-	t.Log("fails as expected")
+		return nil
+	})}), memory.NewBudget(transitBudget))
 }

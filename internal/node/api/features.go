@@ -51,17 +51,9 @@ func (s *search) sendUnlessExpired(w http.ResponseWriter, result *planner.Result
 		} else {
 			s.lease.Cover(result.Hits)
 			s.lease.Advance(s.ends, len(rest))
-			port.SendRecords(w, s.http, port.OrElse(w, s.http, s.lease, func() (int, []byte) { return s.emptyPage(result.Withheld()) }), write)
+			port.SendRecords(w, s.http, s.lease, write)
 		}
 	})
-}
-
-// emptyPage returns the reply for a result that has no records.
-func (s *search) emptyPage(result *planner.Result) (status int, page []byte) {
-	if status = http.StatusOK; result.Coverage.Status == coverage.Refused {
-		status = refusalStatus(result)
-	}
-	return status, s.appendPage(nil, result)
 }
 
 // stream sends the start of a page, and then the hits that it lacks.
@@ -126,13 +118,16 @@ func (s *search) appendHits(b []byte, result *planner.Result, hits []planner.Hit
 		b = s.appendHit(b, hit, base)
 		s.ends = append(s.ends, len(b))
 	}
-	return append(s.appendLinks(append(b, `],"links":[`...), result, base), "]}"...), nil
+	return s.appendEnd(b, result, base), nil
+}
+
+func (s *search) appendEnd(b []byte, result *planner.Result, base string) []byte {
+	return append(s.appendLinks(append(b, `],"links":[`...), result, base), "]}"...)
 }
 
 // appendPage appends the whole of a page that has no records.
 func (s *search) appendPage(b []byte, result *planner.Result) []byte {
-	b, _ = s.appendHits(s.appendHead(b, result), result, nil)
-	return b
+	return s.appendEnd(s.appendHead(b, result), result, baseURL(s.http))
 }
 
 func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {

@@ -12,7 +12,7 @@ import (
 // TestNoRouteSendsARecordsTextWithoutAPermit has every route.
 
 var errLate = &problem{
-	status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Description: "the reply was not ready in time; try again, or raise deadline_ms",
+	status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Description: notInTime,
 }
 
 // sendHeld runs write while the owners hold the records of a lease. If it is too late to begin, it sends late's reply, which has nothing of them.
@@ -22,7 +22,7 @@ func sendHeld(w http.ResponseWriter, r *http.Request, held *permit.Lease, late f
 		send(w, status, jsonType, body)
 		return
 	}
-	port.SendRecords(w, r, port.OrElse(w, r, held, late), write)
+	port.SendRecords(w, r, held, write)
 }
 
 func refuseAsLate() (status int, body []byte) {

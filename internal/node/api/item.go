@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/search/planner"
 )
 
-func (s *server) item(w http.ResponseWriter, r *http.Request) error {
+func (s *server) item(w *port.Timed, r *http.Request) error {
 	if s.isGDAL(r) || mayBeGDAL(r) && namesQGIS(r) {
 		return errGDALByID
 	}
@@ -28,7 +28,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 }
 
 // sendOne replies with what render makes of the record that a request's path names.
-func (s *server) sendOne(w http.ResponseWriter, r *http.Request, contentType string, render func(planner.Hit) ([]byte, error)) error {
+func (s *server) sendOne(w *port.Timed, r *http.Request, contentType string, render func(planner.Hit) ([]byte, error)) error {
 	received := port.ReceiptOf(r)
 	p, err := urlParams(r.URL)
 	if err != nil {
@@ -38,6 +38,7 @@ func (s *server) sendOne(w http.ResponseWriter, r *http.Request, contentType str
 	if err != nil {
 		return err
 	}
+	w.Due(received, req.Deadline, s.standby(r, jsonType, refuseAsLate))
 	held := permit.NewLease(r, s.node, s.transit, s.log)
 	defer held.Close()
 	req.Memory, req.HasToken = s.transit.Open(), signedIn(r)

@@ -32,6 +32,8 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 	metrics.WriteGaugeUint64(&samples, metricPrefix+"request_bytes", uint64(s.transit.Held()))
 	metrics.WriteCounterUint64(&samples, metricPrefix+"unauthorized_total", s.unauthorized.Load())
 	metrics.WriteCounterUint64(&samples, metricPrefix+"over_share_total", s.overShare.Load())
+	metrics.WriteCounterUint64(&samples, metricPrefix+"standby_replies_total", s.standbys.Load())
+	metrics.WriteCounterUint64(&samples, metricPrefix+"late_replies_total", s.lateReplies.Load())
 	s.writeUpkeep(&samples)
 	s.writeSources(&samples)
 	writeProcess(&samples)

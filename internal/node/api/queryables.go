@@ -149,7 +149,8 @@ func (s *server) queryables(w http.ResponseWriter, r *http.Request) error {
 }
 
 // recordSchema describes an archive's records. GDAL makes its columns of this, and otherwise guesses them from the first page.
-func (s *server) recordSchema(w http.ResponseWriter, r *http.Request) error {
+func (s *server) recordSchema(w *port.Timed, r *http.Request) error {
+	w.Hold(s.standby(r, jsonType, refuseAsLate)) // it has no deadline, but its permit may end
 	d, err := s.describe(r)
 	if err != nil {
 		return err

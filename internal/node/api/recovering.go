@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/port"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
@@ -38,14 +39,14 @@ func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler 
 	mux.HandleFunc("/readyz", func(w http.ResponseWriter, r *http.Request) {
 		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: %v", cmp.Or(why(), errors.New("opening the disk"))))
 	})
-	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
+	refuse := s.forReaders(s.onTime(func(w *port.Timed, r *http.Request) error {
 		if chain == nil {
 			return s.unprepared("this mirror has no roster yet; ask another node")
 		}
 		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
 			return stillRecovering(chain.Current(), s.cfg.Archive, &asked.Request), nil
 		})
-	})
+	}))
 	for _, pattern := range []string{
 		"GET /search", "POST /search", "GET /changes", "POST /changes", "GET /collections/{archive}/items",
 		"GET /aggregate", "POST /aggregate", "GET /collections/{archive}/aggregate", "POST /collections/{archive}/aggregate",

@@ -41,6 +41,9 @@ func badRequest(format string, args ...any) error {
 }
 
 func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	if errors.Is(err, http.ErrAbortHandler) {
+		panic(http.ErrAbortHandler)
+	}
 	p, ok := errors.AsType[*problem](err)
 	if !ok {
 		s.log.Error("request failed", "request", requestLog{r}, "error", err)
@@ -79,13 +82,16 @@ func sendEarly(w http.ResponseWriter, r *http.Request, status int, contentType s
 const drainedByServer = 256 << 10
 
 func send(w http.ResponseWriter, status int, contentType string, body []byte) {
-	w.Header()["Content-Type"] = []string{contentType}
+	markReply(w.Header(), status, contentType)
 	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
-		w.Header()["Retry-After"] = []string{"1"}
-	}
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // a client that has left cannot be told
+}
+
+func markReply(h http.Header, status int, contentType string) {
+	if h["Content-Type"] = []string{contentType}; status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		h["Retry-After"] = []string{"1"}
+	}
 }
 
 func sendJSON(w http.ResponseWriter, status int, v any) error {

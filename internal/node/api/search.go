@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/tidwall/gjson"
 
@@ -49,7 +48,7 @@ type search struct {
 	lease       *permit.Lease // of the records found
 }
 
-func (s *server) search(w http.ResponseWriter, r *http.Request) error {
+func (s *server) search(w *port.Timed, r *http.Request) error {
 	held := permit.NewLease(r, s.node, s.transit, s.log)
 	defer held.Close()
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
@@ -71,7 +70,7 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 }
 
 // serveSearch reads a search if there is room for it, and replies with what run makes of it.
-func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *roster.Chain, run func(*search) (*planner.Result, error)) error {
+func (s *server) serveSearch(w *port.Timed, r *http.Request, chain *roster.Chain, run func(*search) (*planner.Result, error)) error {
 	r = r.WithContext(context.WithoutCancel(r.Context())) // a client that closes its sending half still listens
 	account, buffer := s.transit.Open(), memory.TakeBuffer()
 	defer account.Release()
@@ -84,18 +83,19 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 		}
 		s.logRefusal(r, refusal)
 		w.Header().Set("Connection", "close")
-		if unread := (&search{http: r}); isAggregation(r) {
-			sendEarly(w, r, http.StatusServiceUnavailable, jsonType, unread.appendCounts(nil, refusal))
-		} else {
-			sendEarly(w, r, http.StatusServiceUnavailable, geoJSONType, unread.appendPage(nil, refusal))
-		}
+		status, page := (&search{http: r}).withoutRecords(refusal)
+		sendEarly(w, r, status, contentType(r), page)
 		return nil
 	case err != nil:
 		return err
 	}
 	defer memory.ReturnBuffer(buffer)
-	received := port.ReceiptOf(r)
-	asked, err := parseSearch(r, chain, s.thesaurus, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
+	received, body := port.ReceiptOf(r), bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark))
+	start := bytes.Clone(body[:min(len(body), port.IntakeStep)]) // the buffer is used again
+	w.Due(received, deadlineOfUnread(r, body), s.standby(r, contentType(r), func() (int, []byte) {
+		return (&search{http: r}).withoutRecords(timedOut(chain.Current().Archives(), archivesOfUnread(r, start), 0, false))
+	}))
+	asked, err := parseSearch(r, chain, s.thesaurus, body)
 	if err != nil {
 		return err
 	}
@@ -108,19 +108,22 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 			return err
 		}
 	}
-	deadline := asked.Deadline // which run shortens
+	asked.Asked = new(atomic.Int32)
+	w.Due(received, asked.Deadline, s.standby(r, contentType(r), func() (int, []byte) {
+		unanswered := &search{http: r, Request: planner.Request{Since: asked.Since}, cursor: asked.cursor, expanded: asked.expanded}
+		return unanswered.withoutRecords(timedOut(chain.Current().Archives(), asked.Archives, int(asked.Asked.Load()), asked.Explain))
+	}))
 	result, err := run(asked)
 	if err != nil {
 		return err
-	}
-	if took := time.Since(received.Whole); took > deadline { // so that a client can tell a slow node from a slow way
-		w.Header().Set("Server-Timing", fmt.Sprint("total;dur=", took.Milliseconds()))
 	}
 	if c := result.Changes; c != nil && c.Dropped {
 		return badRequest("%s may have passed records of a member whose admission new stewards have dropped. Discard the copy and any state file, and begin again", changesParam)
 	} else if c != nil && c.Forgotten != nil {
 		return asked.replyForgotten(w, c)
 	}
+	found := result
+	w.Hold(s.standby(r, contentType(r), func() (int, []byte) { return asked.withoutRecords(found) }))
 	if asked.Aggregate {
 		asked.replyWithCounts(w, result)
 	} else {

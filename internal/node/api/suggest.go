@@ -24,7 +24,7 @@ const (
 	maxTyped = 1 << 10
 )
 
-func (s *server) suggest(w http.ResponseWriter, r *http.Request) error {
+func (s *server) suggest(w *port.Timed, r *http.Request) error {
 	received := port.ReceiptOf(r)
 	p, err := urlParams(r.URL)
 	if err != nil {
@@ -45,6 +45,7 @@ func (s *server) suggest(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	w.Due(received, req.Deadline, s.standby(r, jsonType, refuseAsLate))
 	text := suggest.ReadText(p.first("q"))
 	req.Typed, req.Memory, req.HasToken = text.Typed, s.transit.Open(), signedIn(r)
 	defer req.Memory.Release()

@@ -11,12 +11,13 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node"
+	"tidewater/internal/node/port"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 )
 
 // thumbnail is the read of one record, so a picture is hidden and deleted exactly as that is.
-func (s *server) thumbnail(w http.ResponseWriter, r *http.Request) error {
+func (s *server) thumbnail(w *port.Timed, r *http.Request) error {
 	return s.sendOne(w, r, record.ThumbnailType, func(hit planner.Hit) ([]byte, error) {
 		jpeg := record.Thumbnail(hit.Body)
 		if jpeg == nil {

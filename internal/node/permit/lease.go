@@ -292,12 +292,8 @@ func (l *Lease) reread(archive string, hits []planner.Hit, expires time.Time, un
 }
 
 // countFrom shortens a search's deadline by the time since it arrived, and returns when its records expire.
-// Replies go in order, and a write has no deadline. A search that has spent all of its time behind one is given that time anew.
 func countFrom(received arrival.Receipt, req *planner.Request) (expires time.Time) {
-	now, from := time.Now(), received.Whole
-	if received.Wrote.After(from.Add(req.Deadline)) {
-		from = received.Wrote
-	}
+	now, from := time.Now(), received.Start(req.Deadline)
 	req.Waited += max(received.Read.Sub(received.Ready), 0)
 	req.Deadline = max(req.Deadline-now.Sub(from), 0)
 	return now.Add(req.Deadline + LeaveWithin)

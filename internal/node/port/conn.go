@@ -22,6 +22,7 @@ type conn struct {
 	listener *Listener
 	head     head
 	limit    writeLimit
+	secure   *tls.Conn // nil unless it carries TLS
 	sender   atomic.Pointer[socket.Sender]
 }
 
@@ -32,6 +33,7 @@ func withConn(ctx context.Context, served net.Conn) context.Context {
 	plain := beneathTLS(served)
 	if c, ok := plain.(*conn); ok {
 		if c.limit.patience = ctx.Value(http.ServerContextKey).(*http.Server).WriteTimeout; plain != served {
+			c.secure, _ = served.(*tls.Conn)
 			c.CarriesTLS()
 		}
 	}

@@ -1,8 +1,6 @@
 package port
 
 import (
-	"bytes"
-	"io"
 	"net/http"
 	"time"
 
@@ -62,30 +60,6 @@ func SendRecords(w http.ResponseWriter, r *http.Request, p delivery.Permit, writ
 		defer SendSoFar(w, r)
 		write()
 	})
-}
-
-// OrElse returns a permit under which a reply that is too late to begin is replaced by one with no records. Under TLS
-// it cannot be, since the reply has been encrypted by then.
-func OrElse(w http.ResponseWriter, r *http.Request, p delivery.Permit, other func() (status int, body []byte)) delivery.Permit {
-	if r.TLS != nil {
-		return p
-	}
-	return delivery.Replaceable{Permit: p, Other: func() []byte {
-		status, text := other()
-		header := w.Header().Clone()
-		header.Del("Content-Encoding")
-		if status == http.StatusServiceUnavailable {
-			header.Set("Retry-After", "1")
-		}
-		header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-		reply := http.Response{
-			StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Request: r, Close: true,
-			Header: header, ContentLength: int64(len(text)), Body: io.NopCloser(bytes.NewReader(text)),
-		}
-		var whole bytes.Buffer
-		_ = reply.Write(&whole) // a buffer takes all
-		return whole.Bytes()
-	}}
 }
 
 // SendSoFar sends all that has been written of a reply.

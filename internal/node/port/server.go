@@ -40,6 +40,6 @@ func (c connectionLog) Write(line []byte) (int, error) {
 		c.log.Error("request failed", "error", fmt.Errorf("%w: %s", bug.ErrPanic, line))
 		return len(line), nil
 	}
-	c.log.Warn("a conn's connection failed", "error", strings.TrimSpace(string(line)))
+	c.log.Warn("a client's connection failed", "error", strings.TrimSpace(string(line)))
 	return len(line), nil
 }

@@ -71,8 +71,12 @@ func (f *fanout) beginStep(now, ends time.Duration) bool {
 func (f *fanout) flush(now time.Duration, stage composer) bool {
 	for ; len(f.outbox) > 0 && f.work < stepBytes; f.outbox = f.outbox[1:] {
 		l := f.outbox[0]
+		first := !l.to.asked
 		l.to.asked, l.state.asks = true, l.state.asks+1
 		subject, req := stage.compose(l.member)
+		if first && f.Asked != nil && req.Op != ask.OpStats {
+			f.Asked.Add(1)
+		}
 		req.After, f.work = l.to.after, f.work+max(len(req.Payload)+len(f.encoded), stepBytes/stepAsks)
 		f.net.send(now, l.to.id, subject, l.to.silent && l.to.manifest != nil && l.state.asks == 1, req)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/memory"
@@ -33,6 +34,8 @@ type Request struct {
 	Deadline time.Duration
 	// Waited is how long ago the request arrived at this node.
 	Waited time.Duration
+	// Asked, if not nil, counts the archives as they are asked, for a reply that cannot wait for the result.
+	Asked *atomic.Int32 `cbor:"-"`
 	// Favoured says that any overload is the doing of other clients, so that this search runs at any price.
 	Favoured bool
 	// MaxFanout limits how many members are asked. If it is negative, only admission limits them.

@@ -33,6 +33,15 @@ type Receipt struct {
 	Wrote time.Time
 }
 
+// Start returns the moment from which a deadline runs. Replies go in order, and a write has no deadline. So a request
+// that has spent all of its time behind one is given that time anew.
+func (r Receipt) Start(deadline time.Duration) time.Time {
+	if r.Wrote.After(r.Whole.Add(deadline)) {
+		return r.Wrote
+	}
+	return r.Whole
+}
+
 // Receipt dates what has been read of the request that is being served.
 func (c *Conn) Receipt() Receipt {
 	now := time.Now()

@@ -172,14 +172,22 @@ func (w *Writer) transmit(p []byte, due time.Time, resendAfter time.Duration) (n
 	defer out.mu.Unlock()
 	now := time.Now()
 	err = net.ErrClosed
+	overtaken := false
 	_ = w.raw.Control(func(fd uintptr) {
 		if out.far {
 			// The kernel counts from its first retransmission, which follows a probe and a timeout.
 			socket.LimitSending(int(fd), out.patienceLocked(due.Sub(now))-resetAhead-2*resendAfter)
 			out.watchLocked(int(fd), due)
 		}
-		n, err = socket.Write(int(fd), p)
+		if overtaken = !w.alarm.Load().takeBeneath(); overtaken {
+			out.watchLocked(int(fd), time.Time{})
+		} else {
+			n, err = socket.Write(int(fd), p)
+		}
 	})
+	if overtaken {
+		return 0, err
+	}
 	if end := out.written.Add(int64(n)); out.far {
 		if len(out.flights) == 0 {
 			w.group.inFlight.Add(1)

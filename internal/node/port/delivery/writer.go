@@ -44,12 +44,6 @@ type Permit interface {
 	Use(send func(due time.Time) int) bool
 }
 
-// Replaceable is a Permit with another reply, which is sent in place of its own if it ends before any of that has left.
-type Replaceable struct {
-	Permit
-	Other func() []byte
-}
-
 // Group is the writers of one server. The zero value has none.
 type Group struct {
 	writes   atomic.Uint64
@@ -74,13 +68,12 @@ type Writer struct {
 	// windowKnown says that the kernel tells how much the client has room for.
 	windowKnown bool
 	out         outbound
+	alarm       atomic.Pointer[Alarm] // nil unless the reply has a deadline
 
 	mu       sync.Mutex
 	gathered *bytes.Buffer // nil unless a reply is being gathered
 	permit   Permit        // nil unless the reply has records
 	begun    bool          // the first byte of the next reply has been sent
-	ahead    int           // how many bytes of the reply under the permit were sent in that way
-	other    func() []byte // of a Replaceable permit, until a byte has left under it
 }
 
 // NewWriter takes a connection that has just been accepted, and its state.
@@ -95,14 +88,13 @@ func (g *Group) NewWriter(conn *net.TCPConn, state socket.State) *Writer {
 // the first Flush. Left to itself, net/http writes a page in pieces, and a starved process can wait seconds between them.
 func (w *Writer) Under(p Permit, write func()) {
 	w.mu.Lock()
-	replaceable, _ := p.(Replaceable)
-	w.gathered, w.permit, w.other, w.ahead = memory.TakeBuffer(), p, replaceable.Other, 0
+	w.gathered, w.permit = memory.TakeBuffer(), p
 	w.mu.Unlock()
 	defer func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		_ = w.releaseLocked() // a client that has left cannot be told
-		w.permit, w.other = nil, nil
+		w.permit = nil
 	}()
 	write()
 }
@@ -119,18 +111,23 @@ func (w *Writer) BeginReply(ctx context.Context, first byte) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if ctx.Err() == nil {
-		n, _ := w.conn.Write([]byte{first})
-		w.begun = n == 1
+		w.begun = w.alarm.Load().sendAhead(func() int {
+			n, _ := w.conn.Write([]byte{first})
+			return n
+		}) == 1
 	}
 	return w.begun
 }
 
 func (w *Writer) Write(p []byte) (int, error) {
 	w.group.writes.Add(1)
+	if a := w.alarm.Load(); a != nil && a.secure != nil && a.hasRung() { // only the standby is encrypted from then on
+		return w.writeStandby(p)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.begun && len(p) > 0 {
-		w.begun, w.ahead = false, 1
+		w.begun = false
 		n, err := w.writeLocked(p[1:])
 		return n + 1, err
 	}
@@ -154,6 +151,9 @@ func (w *Writer) writeLocked(p []byte) (int, error) {
 
 // writeFreely is the connection's Write, but cheaper if the kernel takes all at once.
 func (w *Writer) writeFreely(p []byte) (n int, err error) {
+	if !w.alarm.Load().takeBeneath() {
+		return 0, net.ErrClosed
+	}
 	_ = w.raw.Write(func(fd uintptr) bool { // after any failure, the write below fails too
 		n, _ = socket.Write(int(fd), p)
 		return true
@@ -182,7 +182,7 @@ func (w *Writer) passLocked(p []byte) (sent int, err error) {
 	for since := time.Now(); sent < len(p) && err == nil; {
 		var n int
 		if n, err = w.offerLocked(p[sent:]); n > 0 {
-			sent, since, w.other = sent+n, time.Now(), nil
+			sent, since = sent+n, time.Now()
 			w.group.writes.Add(1)
 		} else if err == nil {
 			if !stalled && time.Since(since) > windowProbes.Idle/2 {
@@ -195,12 +195,13 @@ func (w *Writer) passLocked(p []byte) (sent int, err error) {
 	if stalled {
 		_ = w.conn.SetKeepAliveConfig(KeepAlive)
 	}
-	if err != nil {
+	alarm := w.alarm.Load()
+	if alarm != nil && errors.Is(err, ErrWithdrawn) {
+		alarm.ring()
+	}
+	if err != nil && !alarm.hasRung() {
 		if state, _ := w.sendState(); state.Queued > 0 { // a reset drops them, but may keep the client from reading the reply's status
 			_ = w.conn.SetLinger(0)
-		} else if w.other != nil && errors.Is(err, ErrWithdrawn) {
-			n, _ := w.writeFreely(w.other()[w.ahead:]) // a client that has left cannot be told
-			w.out.written.Add(int64(n))
 		}
 		_ = w.Close()
 	}
@@ -209,6 +210,9 @@ func (w *Writer) passLocked(p []byte) (sent int, err error) {
 
 // offerLocked sends as much as the client and the network have room for now, which may be nothing.
 func (w *Writer) offerLocked(p []byte) (n int, err error) {
+	if w.alarm.Load().hasRung() {
+		return 0, net.ErrClosed
+	}
 	// Unlike Control, Write fails once the connection's deadline has passed.
 	if err := w.raw.Write(func(uintptr) bool { return true }); err != nil {
 		return 0, err
