@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -42,9 +43,24 @@ func (c Client) Import(ctx context.Context, archive string, lines []byte, access
 // Selection picks records of a node's own archive.
 type Selection = schema.Selection[Search]
 
+var errReadsOtherwise = &Error{Status: http.StatusConflict, Description: "a machine of this archive runs an earlier release, which may select other records by these words: upgrade the node and its mirror first"}
+
 // List returns one page. It needs no other member.
 func (c Client) List(ctx context.Context, archive string, s Selection) (page sources.Listing, err error) {
-	err = c.exchange(ctx, "/collections/"+archive+"/list", s, &page)
+	// A machine of 0.5.0 reads some words in another way. It refuses a search that mentions synonyms, so any with words does.
+	type search struct {
+		Search
+		Synonyms *bool `json:"synonyms,omitzero"`
+	}
+	sent := schema.Selection[search]{Source: s.Source, Search: search{Search: s.Search}, All: s.All, IDsOnly: s.IDsOnly, Whole: s.Whole, Cursor: s.Cursor}
+	if s.Search.Q != "" || s.Search.Synonyms {
+		sent.Search.Synonyms = &s.Search.Synonyms
+	}
+	err = c.exchange(ctx, "/collections/"+archive+"/list", sent, &page)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusBadRequest && bytes.Contains(refusal.body, []byte(`\"synonyms\"`)) ||
+		err == nil && s.Search.Synonyms && page.Expanded == nil {
+		return sources.Listing{}, errReadsOtherwise
+	}
 	return page, err
 }
 

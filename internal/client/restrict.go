@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"tidewater/internal/model/sources"
 )
@@ -26,6 +27,8 @@ func (c Client) Publish(ctx context.Context, archive string, p sources.Publicati
 	err = c.exchange(ctx, "/collections/"+archive+"/publish", p, &result)
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
 		err = ErrNoGuards
+	} else if ok && refusal.Status == http.StatusBadRequest && strings.Contains(refusal.Description, `"etags"`) {
+		err = fmt.Errorf("the archive runs a release that would also publish a row that has changed meanwhile, so upgrade its node and mirror first: %w", err)
 	}
 	return result, err
 }

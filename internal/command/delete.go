@@ -22,6 +22,7 @@ type deleteOptions struct {
 	source, file string
 	sheet        string
 	all, dryRun  bool
+	deleteMany   bool
 }
 
 func newDeleteCommand() *cobra.Command {
@@ -50,6 +51,7 @@ A delete cannot be undone, so try it with --dry-run.`,
 	f.StringVar(&o.file, "file", "", "the record was imported from this `path`, without --source")
 	f.StringVar(&o.sheet, "sheet", "", "with --file, it was imported with this sheet `name`")
 	f.BoolVar(&o.all, "all", false, "with no other condition, delete every record of the archive")
+	f.BoolVar(&o.deleteMany, "delete-many", false, "let the conditions take most of the archive")
 	f.BoolVar(&o.dryRun, "dry-run", false, "list the records, and delete nothing")
 	o.addConditions(cmd)
 	cmd.MarkFlagsOneRequired("token", "token-file")
@@ -84,21 +86,25 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 	if err := o.writer.connect(ctx, warnTo(errOut)); err != nil {
 		return err
 	}
-	o.node = o.writer.Node
-	search, err := o.build(ctx, words)
+	chosen, err := o.selectOwn(ctx, &o.writer, o.source, words)
 	if err != nil {
 		return err
 	}
-	var leaving []sources.Version
-	err = o.writer.List(ctx, client.Selection{Source: o.source, Search: search, All: o.all}, func(held sources.Listed) {
-		if leaving = append(leaving, held.Version); o.dryRun {
+	chosen.All = o.all
+	err = chosen.list(ctx, errOut, func(held sources.Listed) {
+		if o.dryRun {
 			printLeaving(out, held)
 		}
 	})
+	if err != nil {
+		return err
+	}
+	leaving := chosen.listed
 	archive, count := printable(o.writer.Archive), counted(len(leaving), "record")
+	most, err := o.takesMost(ctx, chosen)
 	switch {
 	case err != nil:
-		return searchError(err)
+		return err
 	case len(leaving) == 0:
 		if !o.dryRun {
 			if _, err := o.writer.Delete(ctx, nil); err != nil {
@@ -112,7 +118,12 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 		return o.writer.awaitSaved(ctx, warnTo(errOut))
 	case o.dryRun:
 		fmt.Fprintf(out, "\nNothing was changed. This would delete %s from %s.\n", count, archive)
+		if most {
+			fmt.Fprintln(out, "That is most of the archive, so it needs --delete-many.")
+		}
 		return nil
+	case most:
+		return fmt.Errorf("this would delete %s, which is most of %s, so nothing was deleted. Look at them with --dry-run, and if that is meant, add --delete-many", count, archive)
 	}
 	fmt.Fprintf(out, "Deleting %s from %s.\n", count, archive)
 	done, err := o.writer.Delete(ctx, leaving)
@@ -124,5 +135,20 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 	if done.Changed > 0 {
 		return fmt.Errorf("kept %s written again meanwhile; run the command again to delete those that still match", counted(done.Changed, "record"))
 	}
-	return unsaved
+	if unsaved != nil {
+		return unsaved
+	}
+	return chosen.checkNoneLeft(ctx)
+}
+
+// takesMost reports whether conditions select over half of the archive, without the user's consent. Records that are
+// named, by their ids or by nothing but their source, need none.
+func (o *deleteOptions) takesMost(ctx context.Context, chosen *selection) (bool, error) {
+	s, n := chosen.Search, len(chosen.listed)
+	hasCondition := s.Q != "" || s.Filter != "" || s.Datetime != "" || len(s.BBox)+len(s.Intersects)+len(s.Within)+len(s.Instruments)+len(s.Keywords) > 0
+	if o.deleteMany || n <= 2 || !hasCondition || len(s.IDs) > 0 {
+		return false, nil
+	}
+	held, err := o.writer.CountUpTo(ctx, client.Selection{All: true}, 2*n)
+	return held < 2*n, err
 }

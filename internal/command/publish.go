@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
 )
 
@@ -55,12 +54,13 @@ The words and conditions are those of 'tidewater search', and all must hold.`,
 	return cmd
 }
 
-func runPublish(ctx context.Context, o *publishOptions, words []string, out, errOut io.Writer) error {
+func runPublish(ctx context.Context, o *publishOptions, words []string, out, errOut io.Writer) (err error) {
 	if err := o.writer.connect(ctx, warnTo(errOut)); err != nil {
 		return err
 	}
+	chosen := new(selection)
 	if o.asked.NewRows == "" {
-		if err := o.listHeldBack(ctx, words, out); err != nil {
+		if chosen, err = o.listHeldBack(ctx, words, out, errOut); err != nil {
 			return err
 		}
 	}
@@ -78,26 +78,32 @@ func runPublish(ctx context.Context, o *publishOptions, words []string, out, err
 	}
 	unsaved := o.writer.awaitSaved(ctx, warnTo(errOut))
 	fmt.Fprintf(out, "%s %s. The source's new rows %s.\n", doneOrQueued("Published", "queued the publishing of", unsaved != nil), counted(done.Published, "record"), later)
-	return unsaved
+	switch {
+	case unsaved != nil:
+		return unsaved
+	case done.Changed > 0:
+		return fmt.Errorf("kept back %s written again meanwhile; look at them with --dry-run", counted(done.Changed, "record"))
+	}
+	return chosen.checkNoneLeft(ctx)
 }
 
-// listHeldBack sets the ids of the request.
-func (o *publishOptions) listHeldBack(ctx context.Context, words []string, out io.Writer) error {
-	o.node = o.writer.Node
-	search, err := o.build(ctx, words)
+// listHeldBack sets the records of the request.
+func (o *publishOptions) listHeldBack(ctx context.Context, words []string, out, errOut io.Writer) (*selection, error) {
+	chosen, err := o.selectOwn(ctx, &o.writer, o.asked.Source, words)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	search := &chosen.Search
 	if search.Filter == "" {
 		search.Filter = sources.IsHeldBack
 	} else {
 		search.Filter = "(" + search.Filter + ") AND (" + sources.IsHeldBack + ")"
 	}
-	return searchError(o.writer.List(ctx, client.Selection{Source: o.asked.Source, Search: search}, func(held sources.Listed) {
-		if o.asked.IDs = append(o.asked.IDs, held.ID); o.dryRun {
+	return chosen, chosen.list(ctx, errOut, func(held sources.Listed) {
+		if o.asked.IDs, o.asked.ETags = append(o.asked.IDs, held.ID), append(o.asked.ETags, held.ETag); o.dryRun {
 			fmt.Fprintln(out, printable(fmt.Sprintf("would publish  %s  %s  %s", minute(held.Datetime), held.ID, held.Title)))
 		}
-	}))
+	})
 }
 
 // printHeldBack says how to publish the new rows that an import or a forward has brought, if any are held back.

@@ -22,7 +22,11 @@ func filterOf(ctx context.Context, conditions []string, node client.Client, warn
 		if err != nil {
 			return "", usagef("--where: %w", err)
 		}
-		names = appendProperties(names, q)
+		for _, name := range propertiesOf(q) {
+			if !record.IsCore(name) && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
 	}
 	if len(names) > 0 {
 		if listed, err := node.Queryables(ctx); err == nil { // otherwise the search will say what is wrong
@@ -35,13 +39,13 @@ func filterOf(ctx context.Context, conditions []string, node client.Client, warn
 	return "(" + strings.Join(conditions, ") AND (") + ")", nil
 }
 
-func appendProperties(names []string, q *query.Query) []string {
-	if q.Op == query.Property && !record.IsCore(q.Test.Name) && !slices.Contains(names, q.Test.Name) {
-		names = append(names, q.Test.Name)
-	}
-	for _, kid := range q.Kids {
-		names = appendProperties(names, kid)
-	}
+func propertiesOf(q *query.Query) (names []string) {
+	q.Anywhere(func(q *query.Query) bool {
+		if q.Op == query.Property && !slices.Contains(names, q.Test.Name) {
+			names = append(names, q.Test.Name)
+		}
+		return false
+	})
 	return names
 }
 

@@ -661,6 +661,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Overload and lateness
 
+- [Any slow step made a reply late](nobody-owned-the-deadline.md)
 - [A short stall of a large alliance refuses broad searches](a-burst-is-priced.md)
 - [Replies are late in an overload, and at a starved start](late-in-an-overload.md)
 - [A refused search was late while the log's disk stalled](a-refusal-waited-for-its-log-line.md)
@@ -822,6 +823,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Commands and settings
 
+- [`delete` and `publish` took other records than the same search shows](delete-took-other-records.md)
 - [An `init` that was cut short could not be run again](init-could-not-be-repeated.md)
 - [Two inits at once spoiled their folder](two-inits-spoiled-a-folder.md)
 - [`node init` took the folder of a mirror or a shelf](node-init-took-a-mirrors-folder.md)

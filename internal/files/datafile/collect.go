@@ -68,6 +68,9 @@ func (im *File) NewCollector(source string, out Output) *Collector {
 	return c
 }
 
+// Err reports damage to the ids, after which StandsFor may be wrong.
+func (c *Collector) Err() error { return c.ids.Err() }
+
 // Close releases the ids.
 func (c *Collector) Close() error { return c.ids.Close() }
 

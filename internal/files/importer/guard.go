@@ -88,16 +88,21 @@ func (p *plan) rowsSayWhoSees(ctx context.Context) (bool, error) {
 
 // Publish makes a request for any number of ids. After an error, it counts those acknowledged.
 func (u *Uploader) Publish(ctx context.Context, asked sources.Publication) (sum sources.Published, err error) {
-	parts := slices.Collect(slices.Chunk(asked.IDs, idsPerSearch))
+	parts, etags := slices.Collect(slices.Chunk(asked.IDs, idsPerSearch)), slices.Collect(slices.Chunk(asked.ETags, idsPerSearch))
+	changed := 0
 	for i := 0; i < max(len(parts), 1) && err == nil; {
 		if len(parts) > 0 {
 			asked.IDs = parts[i]
+		}
+		if len(etags) > 0 {
+			asked.ETags = etags[i]
 		}
 		err = u.retry(ctx, true, func(ctx context.Context) error {
 			done, err := u.Node.Publish(ctx, u.Archive, asked)
 			done.Published += sum.Published
 			if sum = done; err == nil && !done.More {
-				i, asked.NewRows = i+1, ""
+				i, asked.NewRows, changed = i+1, "", changed+done.Changed
+				sum.Changed = changed
 				u.hasGuards.Store(true)
 			}
 			return err

@@ -91,7 +91,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 					return err
 				}
 			}
-			report.Doubt = cmp.Or(p.Changed(), p.rivalled())
+			report.Doubt = cmp.Or(p.Changed(), p.rivalled(), p.stored.Err(), p.rows.Err())
 		}
 		if report.Doubt != nil {
 			if report.Spared = lacking; !savedRows {

@@ -26,7 +26,9 @@ const (
 type Query struct {
 	Op Op
 	// Alike says of an Or that its kids mean the same, and so share a weight. It has no part in what matches.
-	Alike  bool
+	Alike bool
+	// strict says that only a machine with this release's tokenizer may answer.
+	strict bool
 	Words  []string // of a Word, Phrase, Prefix, Tags or IDs
 	Region *geo.Region
 	Span   record.Span

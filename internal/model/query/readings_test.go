@@ -31,3 +31,19 @@ func TestEachTermAsksForAllItsSpellings(t *testing.T) {
 		t.Error("the other spellings do not count toward the limit")
 	}
 }
+
+func TestAStrictQueryIsRefusedByEarlierTokenizers(t *testing.T) {
+	text, err := ParseText("survey NOT 18℃")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tags := AnyTag("kelp")
+	text.NeedOwnTokenizer()
+	tags.NeedOwnTokenizer()
+	if text.In("a").Tokenizer() != words.Version || tags.Tokenizer() != words.Alike {
+		t.Errorf("words need tokenizer %d, and tags %d", text.Tokenizer(), tags.Tokenizer())
+	}
+	if _, err := new(Decoder).Decode(text.Append(nil)); err != nil {
+		t.Error(err)
+	}
+}

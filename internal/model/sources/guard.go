@@ -126,6 +126,8 @@ const MayBeHidden = `"` + property.VisibilityName + `" <> 'public' OR "` + prope
 type Publication struct {
 	Source string   `json:"source"`
 	IDs    []string `json:"ids,omitempty"`
+	// ETags, unless it is empty, has for each of IDs the version that was listed. A record that has another stays as it is.
+	ETags []string `json:"etags,omitempty"`
 	// NewRows, unless it is empty, turns the source's guard off or on again.
 	NewRows string `json:"new_rows,omitzero"`
 	// Succeeds, unless it is empty, is a source whose rows this one has. It then holds back new rows as that one does.
@@ -143,6 +145,8 @@ const (
 // Published is the reply.
 type Published struct {
 	Published int `json:"published"`
+	// Changed counts those that are still held back, since they no longer have their ETags.
+	Changed int `json:"changed,omitzero"`
 	// More says that the request must be made again.
 	More bool `json:"more"`
 	// HoldsBack says whether the source's new rows are held back now.

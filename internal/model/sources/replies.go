@@ -48,6 +48,8 @@ type Conflict struct {
 type Listing struct {
 	Records []Listed `json:"records"`
 	Next    string   `json:"next,omitzero"` // empty on the last page
+	// Expanded is what the thesaurus added, as in the reply to a search. It is there if synonyms were wanted.
+	Expanded json.RawMessage `json:"expanded,omitzero"`
 }
 
 // Version is one state of a record.

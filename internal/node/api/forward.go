@@ -118,6 +118,15 @@ const listedAtHeader = "Tidewater-Listed-At"
 
 // forwardListing sends the leader's listing under a permit of this machine's, since the leader cannot withdraw it from here.
 func (s *server) forwardListing(w http.ResponseWriter, r *http.Request, body []byte) error {
+	var asked selection
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	if err := readStrictly(w, r, maxSearchSize, &asked); err != nil {
+		return err
+	}
+	read, err := s.readSelection(&asked)
+	if err != nil {
+		return err
+	}
 	account, out := s.transit.Open(), s.node.Permits().Open(r)
 	defer account.Release()
 	defer out.Close()
@@ -129,7 +138,10 @@ func (s *server) forwardListing(w http.ResponseWriter, r *http.Request, body []b
 		s.sendForwarded(w, r, reply)
 		return nil
 	}
-	l := listPage{account: account, next: gjson.GetBytes(reply.Body, "next").Str}
+	if err := read.refuseOtherReading(reply.Body); err != nil {
+		return err
+	}
+	l := listPage{selected: read, account: account, next: gjson.GetBytes(reply.Body, "next").Str}
 	if l.mark.seq, err = strconv.ParseUint(reply.Header.Get(listedAtHeader), 10, 64); err != nil {
 		return err
 	}

@@ -45,13 +45,13 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	if err := readStrictly(w, r, maxSearchSize, &asked); err != nil {
 		return err
 	}
-	q, err := s.selected(&asked)
+	read, err := s.readSelection(&asked)
 	if err != nil {
 		return err
 	}
 	page := query.Page{Limit: listRecords}
 	if asked.Cursor != "" {
-		if page, err = resume(page, q, asked.Cursor, 0); err != nil {
+		if page, err = resume(page, read.query, asked.Cursor, hashOfSynonyms(read.expanded)); err != nil {
 			return err
 		}
 	}
@@ -69,8 +69,8 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	account, out := s.transit.Open(), s.node.Permits().Open(r)
 	defer account.Release()
 	defer out.Close()
-	l := listPage{asked: &asked, account: account, mark: s.rewrites.mark(s.epoch())}
-	if err := s.scan(&l, q, page, abandoned); err != nil {
+	l := listPage{asked: &asked, selected: read, account: account, mark: s.rewrites.mark(s.epoch())}
+	if err := s.scan(&l, page, abandoned); err != nil {
 		return err
 	}
 	if err := s.awaitSafe(w, r); err != nil {
@@ -121,6 +121,7 @@ func (s *server) awaitListing(r *http.Request) (leave func(), _ error) {
 
 // listPage is a page of a listing that is being made. It is charged as it grows.
 type listPage struct {
+	*selected
 	asked   *selection
 	account *memory.Account
 	mark    listMark
@@ -139,7 +140,7 @@ type entry struct {
 const entryOverhead = 2*int(unsafe.Sizeof(entry{})) + 64
 
 // scan fills a listing from the store.
-func (s *server) scan(l *listPage, q *query.Query, page query.Page, stop func() bool) error {
+func (s *server) scan(l *listPage, page query.Page, stop func() bool) error {
 	snap, err := s.node.Snapshot()
 	if err != nil {
 		return problemf(http.StatusServiceUnavailable, "%v", err)
@@ -147,7 +148,7 @@ func (s *server) scan(l *listPage, q *query.Query, page query.Page, stop func() 
 	defer snap.Release()
 	l.mark.seq = snap.Seq()
 	var found store.Result
-	switch err := snap.Search(&found, q, page, store.Fetch{}, stop); {
+	switch err := snap.Search(&found, l.query, page, store.Fetch{}, stop); {
 	case errors.Is(err, store.ErrStopped):
 		return notAcknowledged(err)
 	case err != nil:
@@ -158,7 +159,7 @@ func (s *server) scan(l *listPage, q *query.Query, page query.Page, stop func() 
 	}
 	if n := len(l.entries); found.More || n < len(found.Hits) {
 		last := found.Hits[n-1]
-		l.next = query.Cursor{Order: query.Newest, After: query.Position{Rank: last.Rank, Archive: s.cfg.Archive, ID: last.ID}}.String()
+		l.next = query.Cursor{Order: query.Newest, Basis: hashOfSynonyms(l.expanded), After: query.Position{Rank: last.Rank, Archive: s.cfg.Archive, ID: last.ID}}.String()
 	}
 	return nil
 }
@@ -240,7 +241,7 @@ func (l *listPage) dropDeleted(out *permit.Local) error {
 func (l *listPage) encode() (body []byte, ends map[uint64]int) {
 	const frame = `{"records":[],"next":""}` + "\n"
 	body, ends = make([]byte, 0, len(frame)+l.size+len(l.entries)+len(l.next)), make(map[uint64]int, len(l.entries))
-	body = append(body, `{"records":[`...)
+	body = append(appendExpanded(append(body, '{'), l.expanded), `"records":[`...)
 	for i, e := range l.entries {
 		if i > 0 {
 			body = append(body, ',')

@@ -2,6 +2,8 @@ package api
 
 import (
 	"encoding/json"
+	"net/http"
+	"reflect"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -15,7 +17,16 @@ import (
 // selection is what a listing asks for.
 type selection = schema.Selection[json.RawMessage]
 
-func (s *server) selected(asked *selection) (*query.Query, error) {
+// selected is this machine's reading of a selection.
+type selected struct {
+	query *query.Query
+	// expanded is what the thesaurus added. It is nil unless synonyms were wanted.
+	expanded map[string][]string
+}
+
+// readSelection reads it as a search at this machine would be read. What is listed may be deleted or published next, so
+// it refuses what a search would pass over.
+func (s *server) readSelection(asked *selection) (*selected, error) {
 	p := params{}
 	if len(asked.Search) > 0 {
 		search, err := parseObject(asked.Search)
@@ -41,17 +52,31 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 		return nil, badRequest("q: a reference such as &amp; counts as its character, so it cannot select the records that spell it out. " +
 			"Write the character, or use a filter such as title LIKE '%%&amp;%%'")
 	}
-	q, _, err := p.query(s.thesaurus)
+	q, expanded, err := p.query(s.thesaurus)
 	if err != nil {
 		return nil, err
 	}
+	if expanded != nil && s.thesaurus == nil {
+		return nil, badRequest("synonyms: this machine has no thesaurus, so it would select by the typed words alone")
+	}
+	q.NeedOwnTokenizer()
 	if asked.Source != "" {
 		q = query.All(q, query.AnyTag(record.SourceTerm(asked.Source)))
 	}
 	if !asked.All && q.Op == query.And && len(q.Kids) == 0 {
 		return nil, badRequest("give a source or a condition, or else \"all\" (--all) to select the whole archive")
 	}
-	return q, nil
+	return &selected{q, expanded}, nil
+}
+
+// refuseOtherReading fails unless the leader, whose reply that is, has widened the selection as this machine does.
+func (read *selected) refuseOtherReading(reply []byte) error {
+	var leaders struct{ Expanded map[string][]string }
+	if read.expanded == nil || json.Unmarshal(reply, &leaders) == nil && reflect.DeepEqual(leaders.Expanded, read.expanded) {
+		return nil
+	}
+	return problemf(http.StatusConflict, "synonyms: the archive's other machine leads, and has another thesaurus or an earlier release. "+
+		"It would select other records than a search here shows. Give both the same thesaurus, or name the terms with OR")
 }
 
 // refuseBlanks refuses a list of nothing but empty strings, or a blank place, as from a variable that is not set.

@@ -22,6 +22,8 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 		return badRequest("source must have 1 to %d bytes; nothing was written", record.MaxSourceSize)
 	case len(asked.IDs) > query.MaxLimit || slices.Contains(asked.IDs, ""):
 		return badRequest("ids must list at most %d records; nothing was written", query.MaxLimit)
+	case len(asked.ETags) > 0 && len(asked.ETags) != len(asked.IDs):
+		return badRequest("etags must have one for each of ids; nothing was written")
 	case !slices.Contains([]string{"", sources.NewRowsPublic, sources.NewRowsHeld}, asked.NewRows):
 		return badRequest("new_rows must be %s or %s; nothing was written", sources.NewRowsPublic, sources.NewRowsHeld)
 	}
@@ -44,15 +46,21 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 	var reply sources.Published
 	err := s.commitChosen(w, r, named, func(snap *store.Snapshot) ([]store.Op, error) {
 		all, errGuards := s.guardsIn(snap)
-		held := map[string]bool{}
+		held, changed := map[string]bool{}, 0
 		ops, err := rewritten(snap, named, asked.Source, func(id string, w sources.Write) []byte {
 			held[id] = sources.IsHeld(w.Stored)
-			return w.Published()
+			if len(asked.ETags) == 0 || asked.ETags[slices.Index(asked.IDs, id)] == record.ETag(w.Stored) {
+				return w.Published()
+			}
+			if held[id] { // and so not published by an earlier attempt
+				changed++
+			}
+			return nil
 		})
 		err = cmp.Or(errGuards, err, s.markUnedited(snap, ops))
 		first := firstBytes(ops, cmp.Or(asked.MaxBytes, mostRestrictedBytes))
 		reply = all.report(snap, asked.Source)
-		reply.Published, reply.More = countHeld(first, held), len(first) < len(ops)
+		reply.Published, reply.Changed, reply.More = countHeld(first, held), changed, len(first) < len(ops)
 		return first, err
 	})
 	if err != nil {

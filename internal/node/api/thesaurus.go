@@ -55,18 +55,22 @@ func (p params) reading(t *thesaurus.Thesaurus) (r query.Reading, err error) {
 }
 
 // synonymsHash is part of a cursor's basis, so that a node with another thesaurus does not go on with other matches. It is 0 if none were added.
-func (s *search) synonymsHash() uint16 {
-	if len(s.expanded) == 0 {
+func (s *search) synonymsHash() uint16 { return hashOfSynonyms(s.expanded) }
+
+func hashOfSynonyms(expanded map[string][]string) uint16 {
+	if len(expanded) == 0 {
 		return 0
 	}
-	return uint16(xxh3.Hash(s.appendExpanded(nil))) | 1
+	return uint16(xxh3.Hash(appendExpanded(nil, expanded))) | 1
 }
 
 // appendExpanded appends that member of a reply and a comma, if synonyms were wanted.
-func (s *search) appendExpanded(b []byte) []byte {
-	if s.expanded == nil {
+func (s *search) appendExpanded(b []byte) []byte { return appendExpanded(b, s.expanded) }
+
+func appendExpanded(b []byte, expanded map[string][]string) []byte {
+	if expanded == nil {
 		return b
 	}
-	encoded, _ := json.Marshal(s.expanded) // strings cannot fail
+	encoded, _ := json.Marshal(expanded) // strings cannot fail
 	return append(append(append(b, `"expanded":`...), encoded...), ',')
 }
