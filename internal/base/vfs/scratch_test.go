@@ -31,7 +31,7 @@ func TestAScratchGivesWhatWasWrittenOrFails(t *testing.T) {
 			want = append(want, more...)
 			at, got := r.IntN(len(want))/[]int{1, scratchBlock}[r.IntN(2)], make([]byte, length())
 			n, errRead := s.ReadAt(got, int64(at))
-			if short := at+len(got) > len(want); err != nil || errWrite != nil || short != (errRead == io.EOF) || !bytes.Equal(got[:n], want[at:min(at+len(got), len(want))]) {
+			if short := at+len(got) > len(want); err != nil || errWrite != nil || short != errors.Is(errRead, io.EOF) || !bytes.Equal(got[:n], want[at:min(at+len(got), len(want))]) {
 				t.Fatalf("seed %d: %d bytes of %d at %d: %v, %v, %v", seed, n, len(got), at, err, errWrite, errRead)
 			}
 		}

@@ -81,7 +81,7 @@ func sendRequest(conn net.Conn, request, body string) {
 	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer secret\r\nContent-Length: %d\r\n\r\n%s", request, len(body), body)
 }
 
-func readReply(t *testing.T, in *bufio.Reader) (*http.Response, gjson.Result) {
+func readReply(t *testing.T, in *bufio.Reader) (http.Response, gjson.Result) {
 	t.Helper()
 	reply, err := http.ReadResponse(in, nil)
 	if err != nil {
@@ -92,7 +92,7 @@ func readReply(t *testing.T, in *bufio.Reader) (*http.Response, gjson.Result) {
 	if err != nil || !gjson.ValidBytes(body) {
 		t.Fatalf("%s: %v", body, err)
 	}
-	return reply, gjson.ParseBytes(body)
+	return *reply, gjson.ParseBytes(body)
 }
 
 // No stall ends before its reply has come, so no limit of time is needed.
