@@ -32,7 +32,7 @@ func (c Client) Import(ctx context.Context, archive string, lines []byte, access
 			options.Set(name, value)
 		}
 	}
-	_, reply, err := c.do(ctx, writePatience, http.MethodPost, "/collections/"+archive+"/import?"+options.Encode(), lines)
+	_, reply, err := c.adding(sources.SavedHeader, intent.Saved).do(ctx, writePatience, http.MethodPost, "/collections/"+archive+"/import?"+options.Encode(), lines)
 	if err != nil {
 		return result, err
 	}

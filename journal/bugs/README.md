@@ -760,6 +760,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A sync deleted the records of photographs that were in their folder](folder-changed-under-a-sync.md)
 - [One read of a query or a reply passed for a snapshot](one-read-passed-for-a-snapshot.md)
 - [A sync removed the only copy of what it had replaced](sync-threw-its-copy-away.md)
+- [A sync replaced an edit that was in no saved copy](sync-replaced-an-unsaved-edit.md)
 - [A column named `assets` was left out of comparisons](names-ignored-at-every-depth.md)
 - [The undo of a sync did not give back what was there](undo-was-not-exact.md)
 - [Beside 0.5.0, a thumbnail's address took the place of its picture](address-took-a-pictures-place.md)

@@ -29,39 +29,49 @@ func (p *plan) write(ctx context.Context, b *datafile.Batch) (sources.Imported, 
 	return result, err
 }
 
-// send imports a batch. A part replaces nothing unasked, and a sync only what it has saved, while no newer import has run.
-func (p *plan) send(ctx context.Context, b *datafile.Batch) (sources.Imported, error) {
+// mostSaves is how often a sync saves a record that others keep writing.
+const mostSaves = 10
+
+// send imports a batch. A part replaces nothing unasked, and a sync only the very versions that it has saved, while no newer import has run.
+func (p *plan) send(ctx context.Context, b *datafile.Batch) (result sources.Imported, _ error) {
 	l := p.load
 	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || p.rivalled() != nil || l.Append && !l.Replace}
 	intent.KeepAll, intent.Restores, intent.Unguarded = !l.Append, p.isFirst && b.Exported, p.unguarded
-	result, err := p.importInTurn(ctx, b.Lines, intent)
-	if err != nil || len(result.Kept) == 0 {
-		return result, err
-	}
-	if err := p.rivalled(); err != nil || !l.saves() {
-		return result, err
-	}
 	copies := &p.saved
 	if l.Followed {
 		copies = &p.replaced
 	}
-	if err := p.save(ctx, copies, client.Selection{}, result.Kept, func(sources.Listed) {}); err != nil {
-		return result, err
-	}
-	var edits []byte
-	at := 0
-	for line := range bytes.Lines(b.Lines) {
-		if len(result.Kept) > 0 && b.Rows[at].Label == result.Kept[0] {
-			edits, result.Kept = append(edits, line...), result.Kept[1:]
+	lines, rows := b.Lines, b.Rows
+	for round := 0; ; round++ {
+		reply, err := p.importInTurn(ctx, lines, intent)
+		result.Kept = nil
+		if result.Add(reply); err != nil || len(reply.Kept) == 0 {
+			return result, err
+		} else if err := p.rivalled(); err != nil || !l.saves() {
+			return result, err
+		} else if round == mostSaves {
+			return result, fmt.Errorf("the record %.200q is written again each time that it has been saved, and so is not replaced", reply.Kept[0])
 		}
-		at++
+		var saved []string // the moment at which each was listed
+		if err := p.save(ctx, copies, client.Selection{}, reply.Kept, func(held sources.Listed) { saved = append(saved, held.Listed) }); err != nil {
+			return result, err
+		}
+		if intent.Keep = len(saved) < len(reply.Kept); !intent.Keep { // one that has gone may come back
+			intent.Saved = saved[0]
+		}
+		lines, rows = only(reply.Kept, lines, rows)
 	}
-	intent.Keep = false
-	edited, err := p.importInTurn(ctx, edits, intent)
-	if result.Add(edited); err == nil && len(edited.Kept) > 0 {
-		err = p.rivalled()
+}
+
+// only returns those of a batch's lines and rows that have some ids, which are in their order.
+func only(ids []string, lines []byte, rows []datafile.BadRow) (someLines []byte, someRows []datafile.BadRow) {
+	for line := range bytes.Lines(lines) {
+		if len(ids) > 0 && rows[0].Label == ids[0] {
+			someLines, someRows, ids = append(someLines, line...), append(someRows, rows[0]), ids[1:]
+		}
+		rows = rows[1:]
 	}
-	return result, err
+	return someLines, someRows
 }
 
 // rejectLeftOut lists the rows that their source does not hold, and tells Accept of the rest.

@@ -26,6 +26,9 @@ const (
 	Kept                     // it would be Replaced or Adopted, but the import wants to know first, or its Rival bars it
 )
 
+// SavedHeader carries Intent.Saved. It is no parameter, which a node of 0.6.0 would refuse.
+const SavedHeader = "Tidewater-Saved"
+
 // Intent is what an import asks for.
 type Intent struct {
 	// Replace lets it change records of another source, or of none.
@@ -46,6 +49,10 @@ type Intent struct {
 	DryRun bool
 	// Since, for a sync, is the Imported.Moment that came before its file was opened. Once it is Overtaken, it has Keep and KeepAll.
 	Since string
+	// Saved is the Version.Listed of the listing from which a sync has saved the records of its rows.
+	// Unsaved is set by the node, and holds for those that have been written since. They have Keep and KeepAll.
+	Saved   string
+	Unsaved func(id string) bool
 	// Rival is set by the node once it is.
 	Rival *Rival
 }
@@ -76,6 +83,9 @@ func isLaxer(a, b Access) bool { return a.Stricter(b).Parsed() != a.Parsed() }
 func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 	if bytes.Equal(stored, rec.JSON) {
 		return Unchanged
+	}
+	if intent.Unsaved != nil && intent.Unsaved(rec.ID) {
+		intent.Keep, intent.KeepAll = true, true
 	}
 	source := Of(stored)
 	own := source == rec.Source()

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
@@ -161,7 +162,7 @@ func (s *server) forward(r *http.Request, body []byte) (*forward.Reply, error) {
 	place := placeIn(r.Context())
 	port.NoWrite(r) // no write of this machine need wait for its ids
 	header := http.Header{}
-	for _, name := range []string{"Authorization", "Content-Type", "If-Match", "If-None-Match"} {
+	for _, name := range []string{"Authorization", "Content-Type", "If-Match", "If-None-Match", sources.SavedHeader} {
 		if values, given := r.Header[name]; given {
 			header[name] = values
 		}

@@ -3,10 +3,12 @@ package api
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
 	"tidewater/internal/model/idset"
+	"tidewater/internal/model/sources"
 )
 
 // The ids that are written are noted for rewritesFor after a listing, up to maxRewrites of them, in about 40 MiB.
@@ -37,6 +39,17 @@ func (m listMark) String() string { return fmt.Sprintf(listMarkFormat, m.writer,
 func parseListMark(text string) (m listMark, ok bool) {
 	_, err := fmt.Sscanf(text, listMarkFormat, &m.writer, &m.count, &m.seq)
 	return m, err == nil
+}
+
+// unsaved returns the sources.Intent.Unsaved of an import. A mark that cannot be read is one from before every write.
+func (s *server) unsaved(r *http.Request) func(id string) bool {
+	text := r.Header.Get(sources.SavedHeader)
+	if text == "" {
+		return nil
+	}
+	mark, ok := parseListMark(text)
+	epoch := s.epoch()
+	return func(id string) bool { return !ok || s.rewrites.since(mark, id, epoch) }
 }
 
 // epoch changes whenever either of the archive's machines takes the lead. It is zero unless they are paired.

@@ -56,7 +56,7 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 			held, err = s.holdBack(snap, rows, unguarded && !overtaken, sources.Write.HeldBack)
 		}
 		if err == nil {
-			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep || overtaken, KeepAll: keepAll || overtaken, Rival: rival})
+			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep || overtaken, KeepAll: keepAll || overtaken, Rival: rival, Unsaved: s.unsaved(r)})
 			result.Overtaken, result.HeldBack = overtaken, countHeld(ops, held)
 		}
 		if err == nil && result.HeldBack > 0 && !dryRun && s.isOldCommand(r, rows[0].Record.Source()) {

@@ -64,3 +64,31 @@ func TestASyncKeepsItsCopyThoughNoReplyHasCountedWhatItReplaced(t *testing.T) {
 	out := far.loadAs("log", 1, "0 replaced, 19 unchanged", "id,date,title\n"+numbered("#,2024,garbage", 0, 19), "--sync")
 	a.load(0, "19 replaced", "--source", "log", savedCopy(out))
 }
+
+func TestASyncReplacesOnlyTheVersionThatItHasSaved(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	a := start(t)
+	for source, edits := range map[string]int{"twice": 2, "always": 100} {
+		a.loadAs(source, 0, "", "id,date,title\n1,2024,bluff\n2,2024,dune\n")
+		made, saved := 0, false
+		far := a.behind(func(body string) bool {
+			if saved && made < edits && strings.Contains(body, "cliff") {
+				made++
+				a.patch(source+"1", fmt.Sprintf(`"finding":%d`, made))
+			}
+			saved = strings.Contains(body, `"whole"`)
+			return true
+		})
+		const next = "id,date,title\n1,2024,cliff\n2,2024,spit\n"
+		if source == "always" {
+			far.loadAs(source, 1, "is written again", next, "--sync")
+		} else {
+			a.load(0, "2 replaced", "--source", source, savedCopy(far.loadAs(source, 0, "2 replaced", next, "--sync")))
+		}
+		if got := a.records(source)[source+"1"]; made < 2 || got.Get("properties.finding").Int() != int64(made) {
+			t.Errorf("after %d edits the record is %s", made, got)
+		}
+	}
+}
