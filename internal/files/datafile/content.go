@@ -49,7 +49,7 @@ func contentOf(ctx context.Context, file stored, size int64) (_ *content, err er
 func (c *content) read(number int64, buffer []byte) ([]byte, error) {
 	at := number * summedBytes
 	n, err := c.file.ReadAt(buffer[:min(summedBytes, c.size-at)], at)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = errRewritten
 	}
 	return buffer[:n], err
