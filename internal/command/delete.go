@@ -91,13 +91,17 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 		return err
 	}
 	chosen.All = o.all
+	var returning followedMatches
 	err = chosen.list(ctx, errOut, func(held sources.Listed) {
-		if o.dryRun {
+		if returning.add(held); o.dryRun {
 			printLeaving(out, held)
 		}
 	})
 	if err != nil {
 		return err
+	}
+	if returning.count > 0 {
+		return returning.refusal()
 	}
 	leaving := chosen.listed
 	archive, count := printable(o.writer.Archive), counted(len(leaving), "record")

@@ -553,6 +553,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [The command of 0.5.0 hid most of a first import](old-command-hid-most-of-an-import.md)
 - [`publish` showed a record that was hidden on purpose under 0.5.0](publish-showed-what-was-hidden-under-050.md)
 - [0.5.0 dropped the hidden ids that a purge had kept](old-release-dropped-the-ids-of-a-purge.md)
+- [The takedown of a followed record was undone at the next read](takedown-of-a-followed-row-was-undone.md)
 - [A photograph in the bin of Windows was published again](recycled-photograph-was-published.md)
 - [A hidden photograph was published under another path](hidden-photograph-under-another-path.md)
 - [The log named a purged record](log-named-a-purged-record.md)

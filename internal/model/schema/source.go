@@ -1,6 +1,10 @@
 package schema
 
-import "time"
+import (
+	"time"
+
+	"tidewater/internal/model/idset"
+)
 
 // Source is how the following of one source has gone since the node started.
 type Source struct {
@@ -12,4 +16,6 @@ type Source struct {
 	Failing bool `json:"failing"`
 	// Problem is why, or else the first bad row. Only the operator is told.
 	Problem string `json:"problem,omitzero"`
+	// Rows is set, at the node alone, if the last read kept records that the source may lack. It has the ids that the source did give.
+	Rows *idset.Set `json:"-"`
 }

@@ -65,6 +65,8 @@ type Listed struct {
 	Version
 	Datetime string `json:"datetime,omitzero"`
 	Title    string `json:"title,omitzero"`
+	// FollowedFrom is the source that the node follows, if its next read would bring the record back after a delete.
+	FollowedFrom string `json:"followed_from,omitzero"`
 	// Record is the whole Feature, if that was asked for.
 	Record json.RawMessage `json:"record,omitzero"`
 }

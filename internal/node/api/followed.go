@@ -6,7 +6,9 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
+	"tidewater/internal/model/idset"
 	"tidewater/internal/model/schema"
+	"tidewater/internal/model/sources"
 )
 
 // sourceStates returns none at a mirror, unless it has lost its node. Nobody is then known to follow them.
@@ -18,6 +20,34 @@ func (s *server) sourceStates() []schema.Source {
 		}
 	}
 	return states
+}
+
+// followed has schema.Source.Rows for each source that the archive's node follows.
+type followed map[string]*idset.Set
+
+func (s *server) followed() followed {
+	all := followed{}
+	if s.cfg.OfMirror {
+		for _, name := range s.cfg.NodeSources() {
+			all[name] = nil
+		}
+	}
+	for _, state := range s.sources() {
+		all[state.Name] = state.Rows
+	}
+	return all
+}
+
+// from returns the sources.Listed.FollowedFrom of a record.
+func (all followed) from(id string, body []byte) string {
+	if len(all) == 0 {
+		return ""
+	}
+	source := sources.Of(body)
+	if rows, is := all[source]; !is || rows != nil && !rows.HasAny([]uint64{idset.Hash(id)}) {
+		return ""
+	}
+	return source
 }
 
 // sourcesFor returns the state of the node's sources. Their problems may name hosts and quote rows, so only the operator gets those.

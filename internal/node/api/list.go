@@ -69,7 +69,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	account, out := s.transit.Open(), s.node.Permits().Open(r)
 	defer account.Release()
 	defer out.Close()
-	l := listPage{asked: &asked, selected: read, account: account, mark: s.rewrites.mark(s.epoch())}
+	l := listPage{asked: &asked, selected: read, account: account, mark: s.rewrites.mark(s.epoch()), followed: s.followed()}
 	if err := s.scan(&l, page, abandoned); err != nil {
 		return err
 	}
@@ -122,12 +122,13 @@ func (s *server) awaitListing(r *http.Request) (leave func(), _ error) {
 // listPage is a page of a listing that is being made. It is charged as it grows.
 type listPage struct {
 	*selected
-	asked   *selection
-	account *memory.Account
-	mark    listMark
-	entries []entry
-	size    int    // of the entries' text
-	next    string // the cursor of the next page, if there is one
+	asked    *selection
+	account  *memory.Account
+	mark     listMark
+	followed followed
+	entries  []entry
+	size     int    // of the entries' text
+	next     string // the cursor of the next page, if there is one
 }
 
 // entry is one record of a listing.
@@ -174,6 +175,7 @@ func (l *listPage) gather(snap *store.Snapshot, hits []store.Hit) (err error) {
 				return err
 			}
 			listed = listedOf(hit, mark, l.asked.Whole)
+			listed.FollowedFrom = l.followed.from(hit.ID, hit.Body)
 		}
 		text, err := encodeLarge(listed)
 		if err != nil {

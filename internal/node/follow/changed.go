@@ -8,13 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/files/remote"
+	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/ask"
@@ -69,7 +68,7 @@ func (r *reader) readChanged(ctx context.Context, to *importer.Uploader, t *tabl
 	l := importer.Load{
 		Edits: true, DryRun: true,
 		Reject: func(row datafile.BadRow) { otherBad = otherBad || !r.bad.known[keyOf(row)] },
-		Accept: func(id string) { otherBad = otherBad || r.bad.labels[xxh3.HashString(id)] },
+		Accept: func(id string) { otherBad = otherBad || r.bad.labels[idset.Hash(id)] },
 	}
 	if err := l.Greet(ctx, to); err != nil {
 		return err

@@ -74,7 +74,7 @@ func (s *Sources) follow(ctx context.Context, i int) {
 		if err == nil {
 			retry = firstRetry
 		} else {
-			state.LastSuccess, state.Failing, state.Problem = before.LastSuccess, true, err.Error()
+			state.LastSuccess, state.Failing, state.Problem, state.Rows = before.LastSuccess, true, err.Error(), r.rows
 			pause, retry = min(retry, r.Every), min(2*retry, r.Every)
 		}
 		if strings.Contains(state.Problem, " --") && !strings.Contains(state.Problem, "'tidewater ") {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -15,6 +17,7 @@ import (
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/files/importer"
+	"tidewater/internal/model/idset"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/config"
 )
@@ -31,6 +34,8 @@ type reader struct {
 	bad badRows
 	// table is set while a read of the changed rows will do.
 	table *table
+	// rows is as in schema.Source.
+	rows *idset.Set
 }
 
 type badRows struct {
@@ -48,7 +53,7 @@ func keyOf(row datafile.BadRow) uint64 {
 
 func (b *badRows) add(row datafile.BadRow) {
 	b.count, b.first, b.known[keyOf(row)] = b.count+1, cmp.Or(b.first, row.String()), true
-	b.labels[xxh3.HashString(row.Label)] = true
+	b.labels[idset.Hash(row.Label)] = true
 }
 
 // changes counts records.
@@ -77,6 +82,7 @@ func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes,
 
 // read reads what has changed, if that is enough, and otherwise everything.
 func (r *reader) read(ctx context.Context, to *importer.Uploader) (done changes, err error) {
+	r.rows = nil
 	if done.replaced, err = to.Restrict(ctx, r.Name); err != nil {
 		return done, err
 	}
@@ -100,6 +106,7 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 	}
 	im, sums, err := r.open(ctx)
 	if errors.Is(err, datafile.ErrEmpty) {
+		r.rows = new(idset.Set)
 		return r.checkEmpty(ctx, to)
 	} else if err != nil {
 		return err
@@ -126,7 +133,14 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 func (r *reader) load(ctx context.Context, im *datafile.File, to *importer.Uploader, l importer.Load, done *changes) error {
 	l.Source, l.Replace, l.NoBackup, l.BackupDir = r.Name, r.Replace, r.NoBackup, filepath.Join(r.dir, config.SavedDir)
 	l.Followed, l.Progress, l.Leaving = true, func(int64) {}, func(sources.Listed) {}
+	var given []uint64
+	if l.Sync {
+		l.Accept = func(id string) { given = append(given, idset.Hash(id)) }
+	}
 	report, err := l.Run(ctx, im, to)
+	if err == nil && report.Spared > 0 {
+		r.rows = new(idset.Of(slices.AppendSeq(given, maps.Keys(r.bad.labels))))
+	}
 	*done = changes{done.added + report.Added, done.replaced + report.Replaced + report.Hidden, done.deleted + report.Deleted, done.heldBack + report.HeldBack}
 	return cmp.Or(err, shortfall(&report, r.bad))
 }

@@ -145,6 +145,29 @@ func TestACommandThatKnowsOfNoGuardsGetsNoRowHeldBack(t *testing.T) {
 	}
 }
 
+func TestADeleteThatTheNextReadWouldUndoIsRefused(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	a, s := newArchive(t), newSite(t, nestsFrom(0))
+	a.set("[[source]]\nname = 'log'\nid_prefix = 'log'\nevery = '1s'\nurl = %q", s.url)
+	a.Up()
+	a.await(9, "")
+	a.put(numbered(feature, 0, 1))
+	a.expect(1, `followed source "log"`, "delete", "--id", "log3", "--id", "r0")
+	a.holds("", 10)
+	a.expect(0, "Deleted 1 record", "delete", "--id", "r0")
+
+	// A read keeps last rows that have gone, and all of an empty source.
+	s.serve(strings.TrimSuffix(nestsFrom(0), "8,2024,nest 8\n"))
+	a.await(9, "are kept")
+	a.expect(1, "would return", "delete", "--id", "log7")
+	a.expect(0, "Deleted 1 record", "delete", "--id", "log8")
+	s.serve(nestsFrom(9))
+	a.await(8, "no rows")
+	a.expect(0, "Deleted 8 records", "delete", "--source", "log")
+}
+
 func TestARowThatOnlyANoteOf050KnowsToBeHiddenIsRefused(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
