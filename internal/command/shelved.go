@@ -97,7 +97,7 @@ func printShelves(out io.Writer, s *schema.Shelves) {
 	table.Flush()
 	fmt.Fprintf(out, "\nThe shelves have %d records in %d segments, and the node has %d.\n", s.ShelvedRecords, s.Segments, s.HeadRecords)
 	if s.Short > 0 {
-		fmt.Fprintf(out, "%d segments are on fewer than %d shelves that are up, and %d on none.\n", s.Short, s.Copies, s.Unavailable)
+		fmt.Fprintf(out, "%d segments are on fewer than %d shelves that are up, or on one machine, and %d on none.\n", s.Short, s.Copies, s.Unavailable)
 	}
 	if s.Offered > 0 {
 		fmt.Fprintf(out, "%d segments of a load have yet to be adopted.\n", s.Offered)

@@ -7,7 +7,8 @@ type Shelves struct {
 	Segments       int   `json:"segments"`
 	Copies         int   `json:"copies"`
 	Down           int   `json:"shelves_down"`
-	// Short counts the segments that have fewer sound copies on shelves that are up, and Unavailable those that have none.
+	// Short counts the segments that have fewer sound copies on shelves that are up, or all on one of several machines.
+	// Unavailable counts those that have none.
 	Short       int `json:"short_of_copies"`
 	Unavailable int `json:"unavailable"`
 	// Offered counts the segments of a load that have yet to be adopted.

@@ -68,7 +68,7 @@ type Shelf struct {
 // Machine returns the host in the shelf's address.
 func (s *Shelf) Machine() string {
 	host, _, _ := net.SplitHostPort(s.Addr)
-	return host
+	return strings.ToLower(host)
 }
 
 // MaxCopies is the most shelves that have one segment.

@@ -24,13 +24,41 @@ func (p *plan) nearness(at int, others []int) (n int) {
 	return n
 }
 
+// crowded reports whether several copies are all on one machine, though the archive has an active shelf on another.
+func (p *plan) crowded(copies []int) bool {
+	elsewhere := func(at int) bool { return p.Shelves[at].Machine() != p.Shelves[copies[0]].Machine() }
+	if len(copies) < 2 || slices.ContainsFunc(copies, elsewhere) {
+		return false
+	}
+	for at, known := range p.Shelves {
+		if known.Service == layout.Active && elsewhere(at) {
+			return true
+		}
+	}
+	return false
+}
+
 // suitable returns the shelves that may take another copy of a file which others have, the emptiest first. They are as far
-// from those as any can be, so there is none while the only such shelves are down but not lost. One that balks is a last resort.
+// from those as any can be, so there is none while the only such shelves are down but not lost, or if the copies would be crowded.
+// Among equally far ones, one that balks is a last resort.
 func (p *plan) suitable(others []int, size int64) []int {
-	if willing := p.suitableBut(p.balks, others, size); len(willing) > 0 {
+	farthest := p.suitableBut(func(at int) bool { return p.crowded(append(slices.Clip(others), at)) }, others, size)
+	if willing := slices.DeleteFunc(slices.Clone(farthest), p.balks); len(willing) > 0 {
 		return willing
 	}
-	return p.suitableBut(func(int) bool { return false }, others, size)
+	return farthest
+}
+
+// suitableToRepair is suitable for a segment with the copies that are to stay. One that lacks a sound copy is better off
+// with a near one than with none, until balance can move that away.
+func (p *plan) suitableToRepair(seg layout.Segment, stay []int) []int {
+	if len(p.confirmed(seg)) >= p.Copies {
+		return p.suitable(stay, seg.Size)
+	}
+	if willing := p.suitableBut(p.balks, stay, seg.Size); len(willing) > 0 {
+		return willing
+	}
+	return p.suitableBut(func(int) bool { return false }, stay, seg.Size)
 }
 
 func (p *plan) suitableBut(unwanted func(at int) bool, others []int, size int64) (shelves []int) {
@@ -158,7 +186,7 @@ func (p *plan) repair() {
 			}
 			continue
 		}
-		holders, suitable := p.holders(seg.Digest.Name()), p.suitable(stay, seg.Size)
+		holders, suitable := p.holders(seg.Digest.Name()), p.suitableToRepair(seg, stay)
 		if len(holders) == 0 {
 			continue
 		}

@@ -38,7 +38,7 @@ func (s *Shelver) Status() *schema.Shelves {
 		}
 		if copies := len(p.confirmed(seg)); copies == 0 {
 			st.Short, st.Unavailable = st.Short+1, st.Unavailable+1
-		} else if copies < p.Copies {
+		} else if copies < p.Copies || p.crowded(seg.Copies) {
 			st.Short++
 		}
 	}
@@ -74,7 +74,7 @@ func (p *plan) problems() []string {
 	if p.settingsErr != nil {
 		problems = append(problems, p.settingsErr.Error())
 	}
-	usable := 0
+	var usable []int
 	for at, w := range p.seen {
 		if w.state == down && p.Shelves[at].Service != layout.Retired {
 			problems = append(problems, w.problem.Error())
@@ -87,11 +87,13 @@ func (p *plan) problems() []string {
 			problems = append(problems, fmt.Sprintf("the shelf at %s is retired, and has a draft that the purge waits for: mend its disk, or stop it and wipe that", p.Shelves[at].Addr))
 		}
 		if p.Shelves[at].Service == layout.Active && !p.lost(at) {
-			usable++
+			usable = append(usable, at)
 		}
 	}
-	if usable < p.Copies {
-		problems = append(problems, fmt.Sprintf("each segment is to be on %d shelves, and only %d can take any: add a shelf", p.Copies, usable))
+	if len(usable) < p.Copies {
+		problems = append(problems, fmt.Sprintf("each segment is to be on %d shelves, and only %d can take any: add a shelf", p.Copies, len(usable)))
+	} else if p.Copies > 1 && p.crowded(usable) {
+		problems = append(problems, "the shelves that can take segments are all on one machine, so none are made: mend or retire the others, or add a shelf elsewhere")
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.setbacks)) {
 		if s := p.setbacks[name]; !passing(s.err) && (p.now < s.retryAt+2*roundEvery || !p.may(name)) {
