@@ -17,7 +17,7 @@ FAULTS = [
     Fault("The same stop under the pledge anything (8067104)", "replication/witness/pledge_chain.go", "return pc.pending() != nil && pc.trusted()", "return pc.pending() != nil && pc.trusted() && pc.own().Kind != pledge.Anything", (sim("TestANodeThatStopsWhileItChanges"),)),
     Fault("Stray messages (292327)", "replication/witness/ward.go", "m.asker != d.asker || m.sent >= d.sent", "true", story("stray-messages")),
     Fault("Two histories of one incarnation (333840)", "summary/manifest/release.go", "first + Version(now.Wall)%(lastCounter/8)", "first", (Tests("summary/manifest", "TestTwoHistoriesOfOneIncarnation"),)),
-    Fault("Released by recovering members (339608)", "replication/witness/roster_poll.go", "po.attested(m.ID), m.Admitted)", "m.Admitted)", story("released-by-recovering-members")),
+    Fault("Released by recovering members (339608)", "replication/witness/roster_poll.go", "po.attested(m.ID), m.BeganWith())", "m.BeganWith())", story("released-by-recovering-members")),
     Fault("A refusal after a failed batch (348743)", "storage/store/apply.go", "return s.outnumberFailedLocked()", "return nil", (Tests("storage/store", "TestWhatARefusalSays"),)),
     Fault("An incarnation used twice (352288)", "replication/witness/key_takeover.go", "newest > w.cfg.Courier.Version()", "false", story("incarnation-used-twice")),
     Fault("A removed member confirms (371927, 372026, 377332)", "membership/roster/settle.go", "size, ahead, lagging := int(r.earlier[n-1].size), ", "size, ahead, lagging := len(slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return m.Admitted > n })), ", story("removed-member-confirms")),

@@ -17,7 +17,7 @@ FAULTS = [
     Fault("A resume vouches for every ward", RESUME, "d.inherited || d.confirmed && d.current", "true", (Tests("replication/witness", "TestANoteNames"),)),
     Fault("A part-time member helps to settle", SETTLE, "case r.votedIn(base, m):", "default:", MODEL),
     Fault("A part-time member helps to supersede", SETTLE, "case r.votedIn(n, m):", "default:", MODEL),
-    Fault("A part-time planner may lag", SETTLE, "case m.Admitted > n:", "case !r.votedIn(n, m):", MODEL),
+    Fault("A part-time planner may lag", SETTLE, "case m.Admitted > n && ", "case !r.votedIn(n, m) && ", MODEL),
     Fault("A part-time member rules out a rival", SETTLE, "r.votedIn(base, m) && confirms(m)", "m.Admitted <= base && confirms(m)", MODEL),
     Fault("An earlier roster is held to today's marks", "membership/roster/voters.go", "partTime != (at > n)", "partTime != (at > r.Number)", MODEL),
     Fault("A part-time member confirms to a planner", "search/planner/eliminate.go", "excused := el.roster.Excused(id)", "excused := false"),

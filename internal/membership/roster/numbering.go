@@ -26,6 +26,38 @@ func (r *Roster) MayHaveRenumbered(id wire.NodeID) bool {
 	return ok && int(id) >= r.Founders() && (m.Contested || r.StewardsSet != 0)
 }
 
+// LastMerge returns the version of the roster that ended the last merge, or 0. Rosters with the same one agree on every ID that both have given.
+func (r *Roster) LastMerge() uint64 {
+	if len(r.contested) == 0 {
+		return 0
+	}
+	n := r.contested[len(r.contested)-1][1]
+	return n<<32 | uint64(r.hashes[n-1])
+}
+
+// IsContested reports whether an ID may have meant another member on one side of a merged fork.
+func (r *Roster) IsContested(id wire.NodeID) bool {
+	if m, ok := r.ByID(id); ok {
+		return m.Contested
+	}
+	return r.WasContested(id) || int(id) >= r.Slots() && len(r.contested) > 0
+}
+
+// ContestedGone counts those that were admitted on one side of a merged fork, and have been removed or left out.
+func (r *Roster) ContestedGone() (gone int) {
+	for id := range r.Former {
+		if r.WasContested(id) {
+			gone++
+		}
+	}
+	for i := range r.Members {
+		if r.Members[i].Namesake {
+			gone++
+		}
+	}
+	return gone
+}
+
 // newcomers returns the keys of the IDs after the founders'.
 func (r *Roster) newcomers() []ed25519.PublicKey {
 	keys := make([]ed25519.PublicKey, r.Slots())

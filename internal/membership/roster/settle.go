@@ -8,6 +8,15 @@ import (
 // ErrUnsettled refuses a step while too few members are known to store the one before.
 var ErrUnsettled = errors.New("is not yet known to be stored by more than half of the members")
 
+// BeganWith returns the number of a roster that a member stores if it runs at all, or 0. One that was admitted on one side of a fork
+// may have only that side, whatever number the merge has given its admission.
+func (m *Member) BeganWith() uint64 {
+	if m.Contested {
+		return 0
+	}
+	return m.Admitted
+}
+
 // Tally says whether another roster may follow r, and who is not yet known to store it. Shows gives the version of the
 // roster that a member is known to store.
 //
@@ -39,7 +48,7 @@ func (r *Roster) tallyFrom(base uint64, shows func(*Member) uint64) (lagging []s
 	}
 	for i := range r.Members {
 		switch m := &r.Members[i]; {
-		case m.Admitted > base:
+		case m.Admitted > base && (!m.Contested || base != r.trunk):
 		case r.Shared(shows(m)) < next:
 			lagging = append(lagging, m.Archive)
 		case r.votedIn(base, m):
@@ -81,7 +90,8 @@ const bearsLiar = 7
 // roster that a member is known to store. Each roster is held to its own voters, since
 // members removed later may run on, unaware, and confirm it to a planner that lags.
 // From bearsLiar members on, one that says it has moved on may still confirm it too. A planner on one side of a merged
-// fork can hold a roster that is none of these, so there all must have moved on, and past the merge.
+// fork can hold a roster that is none of these, so there all must have moved on, and past the merge,
+// the newcomers of either side too.
 func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool {
 	stored := make([]uint64, len(r.Members))
 	for i := range r.Members {
@@ -94,9 +104,10 @@ func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool
 	}
 	for n := max(first, 1); n < end; n++ {
 		size, ahead, lagging := int(r.earlier[n-1].size), 0, 0
+		contested := slices.ContainsFunc(r.contested, func(run [2]uint64) bool { return run[0] <= n && n < run[1] })
 		for i := range r.Members {
 			switch m := &r.Members[i]; {
-			case m.Admitted > n:
+			case m.Admitted > n && (!m.Contested || !contested):
 			case stored[i] <= n:
 				lagging++
 			case r.votedIn(n, m):
@@ -106,7 +117,6 @@ func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool
 		if size >= bearsLiar {
 			ahead--
 		}
-		contested := slices.ContainsFunc(r.contested, func(run [2]uint64) bool { return run[0] <= n && n < run[1] })
 		if !superseded(size, ahead, lagging) || contested && lagging > 0 {
 			return false
 		}

@@ -126,6 +126,9 @@ func (w *Witness) check(now clock.Instant) {
 		if now.Mono >= w.checkingSince+askOthersAfter {
 			w.poller.poll(now, w.poller.showed, w.member.roster.Number, pollDials, pollDials)
 		}
+	case len(w.unheardNewcomers()) > 0:
+		w.poller.questionAll(now, w.unheardNewcomers())
+		w.alarm.dueBy(w.poller.nextPoll)
 	case w.unproven() != "":
 	case !w.awaitStragglers(now):
 		if !w.evidence.vetted && w.evidence.orphaned() {

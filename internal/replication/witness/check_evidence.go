@@ -77,6 +77,7 @@ func (ev *evidence) note(n *notes, phase phase) {
 	}
 	ev.noteCharter(n, phase)
 	ev.noteRemovals(n, phase)
+	ev.noteMerge(n, phase)
 }
 
 // doubtOfRoster is the one doubt that no word of the operator ends. The node would answer and write as an alliance of one.
@@ -103,7 +104,7 @@ func (ev *evidence) doubts(waived bool) string {
 		return "it last ran under an earlier release and the pledge anything, whose writes its witnesses may not have heard of"
 	case ev.forgotNewest && !ev.pledges.pledgesManifest(ev.pledges.newest):
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
-	case !ev.vetted && !ev.pledges.jointly(ev.member.keptWriteHolder):
+	case !ev.vetted && !ev.pledges.jointly(ev.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
 	case !ev.vetted && (ev.copied || ev.forgotNewest || ev.neverRan()) && (ev.pledges.predatesStewards() || ev.mayBeReadmitted()):
 		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"

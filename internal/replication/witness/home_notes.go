@@ -23,6 +23,8 @@ type notes struct {
 	Roster uint64
 	// Removals is how many the folder has seen; see check_removals.go.
 	Removals int
+	// Merge is the roster's LastMerge when the folder was last known to be current; see check_merge.go.
+	Merge uint64 `cbor:",omitempty"`
 	// LeftCharter says that the data had witnesses under another charter, and has passed no check since.
 	LeftCharter bool
 	// MovedTo is the alliance that it last came into in that way.

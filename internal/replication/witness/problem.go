@@ -152,6 +152,10 @@ func (w *Witness) describeWait() string {
 			return fmt.Sprintf("recovering: this node's own witnesses are too few, or not known for sure, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
+	case checks && short == 0 && len(w.unheardNewcomers()) > 0:
+		m, _ := w.member.roster.ByID(w.unheardNewcomers()[0])
+		return fmt.Sprintf("recovering: a fork of the roster was merged, so this node is waiting for the members that were admitted across it, such as %s, "+
+			"which may have been its witness", m.Archive) + remedy
 	case checks && short > 0 && w.pledges.jointly(func(ids []wire.NodeID) bool { return w.panel.quorum(rules.ReadQuorum, ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
 			"Check that they are up, and the peer port both ways", w.poller.confirmers(w.resumes())) + vouch

@@ -3,7 +3,6 @@ package witness
 import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/replication/rules"
 )
 
 // membership is the roster that the node goes by, and its own entry there. The chain may be ahead of it, until a Tick follows.
@@ -28,14 +27,3 @@ func (ms *membership) self() *roster.Member {
 func (ms *membership) origin() uint64 { return max(ms.self().Admitted, ms.self().WitnessReset) }
 
 func (ms *membership) removedMembers() int { return ms.roster.Slots() - len(ms.roster.Members) }
-
-// keptWriteHolder reports whether every write quorum of these witnesses has one that has not been removed.
-func (ms *membership) keptWriteHolder(witnesses []wire.NodeID) bool {
-	removed := 0
-	for _, id := range witnesses {
-		if _, member := ms.roster.ByID(id); !member && int(id) < ms.roster.Slots() {
-			removed++
-		}
-	}
-	return removed < rules.LeastHolders(len(witnesses))
-}

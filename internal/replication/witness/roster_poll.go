@@ -144,13 +144,14 @@ func (po *poller) questionAll(now clock.Instant, ids []wire.NodeID) {
 // a planner or to an old copy of this node's folder. Until then it polls the members.
 //
 // A member publishes a pledge only after it has established the same for the roster that admitted it. So rosters before
-// that one, whose members may be mostly gone, are not counted again.
+// that one, whose members may be mostly gone, are not counted again. A pledge from one side of a fork shows nothing of the merged roster.
 func (po *poller) stored(now clock.Instant, n uint64) (stored bool) {
 	first := po.pledges.lastSettled()
 	po.cfg.View.Read(func(v *view.State) {
 		for i := range po.member.roster.Members {
 			m := &po.member.roster.Members[i]
-			if held := v.Entry(m.ID).Manifest; held != nil && held.Standing.Own != nil {
+			held := v.Entry(m.ID).Manifest
+			if held != nil && held.Standing.Own != nil && max(m.BeganWith(), po.member.roster.Shared(held.Roster)) >= m.Admitted {
 				first = max(first, m.Admitted)
 			}
 		}
@@ -189,7 +190,7 @@ func (po *poller) stores(v *view.State, m *roster.Member) uint64 {
 	if m.ID == po.cfg.Self {
 		return po.member.roster.Number
 	}
-	return max(po.member.roster.Shared(v.Entry(m.ID).Stored), po.attested(m.ID), m.Admitted)
+	return max(po.member.roster.Shared(v.Entry(m.ID).Stored), po.attested(m.ID), m.BeganWith())
 }
 
 // announced reports whether every member stores the roster that admits this node, or announceWait has passed since the
@@ -206,7 +207,10 @@ func (po *poller) announced(now clock.Instant) bool {
 	}
 	stores := func(id wire.NodeID) uint64 {
 		m, _ := po.member.roster.ByID(id)
-		return max(po.member.roster.Shared(po.shows(id).everywhere), m.Admitted)
+		if id == po.cfg.Self {
+			return admitted
+		}
+		return max(po.member.roster.Shared(po.shows(id).everywhere), m.BeganWith())
 	}
 	lagging := slices.ContainsFunc(po.member.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
 	if lagging {
