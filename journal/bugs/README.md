@@ -298,6 +298,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A removal through the host's own node left its mirrors admitted](removal-through-the-host.md)
 - [A `steward remove` that was killed and run again left hosted mirrors admitted](killed-removal-left-mirrors.md)
 - [A member that the other side of a fork removed was never told](removed-across-a-fork.md)
+- [A merge gave a witness's ID to a stranger, and an old disk then passed its check](merge-swapped-a-witness.md)
+- [A merged roster counted as stored at once](merge-passed-for-stored.md)
 
 ## Mirrors and fail-over
 
@@ -541,6 +543,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md)
 - [A shelf on a read-only disk did not start](read-only-shelf-did-not-start.md)
 - [A purge that failed on the former data had already destroyed its files](failed-purge-spoiled-the-former-data.md)
+- [A cut between shelves put both copies on one machine](cut-put-both-copies-on-one-machine.md)
 
 ## Hidden records
 
