@@ -133,7 +133,7 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 		o.HeldBack = 0
 		switch {
 		case errors.Is(err, sender.ErrLost):
-			return fmt.Errorf("%w. Go on with --from now, which skips the changes so far, or with --from start, which sends every record as it is here", err)
+			return fmt.Errorf("%w. Go on with --from now, which skips the changes so far but for those since a restore, or with --from start, which sends every record as it is here", err)
 		case !o.follow && err == nil:
 			return errCaughtUp
 		case !o.follow && time.Since(progressed) >= o.patience:
@@ -147,12 +147,14 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 			counted(written, "record"), counted(deleted, "delete"))
 	}
 	switch _, waits := errors.AsType[client.StillQueued](err); {
-	case waits && o.Refused()+o.GivenUp == 0:
+	case waits && o.Refused()+o.GivenUp+o.Skipped == 0:
 		return queuedError{printableError{err}}
 	case !errors.Is(err, errCaughtUp):
 		return printableError{err}
 	case o.Refused() > 0:
 		return fmt.Errorf("the other archive did not take %s, which each later run offers again", counted(o.Refused(), "record"))
+	case o.Skipped > 0:
+		return fmt.Errorf("the other archive may lack %s from before the restore, which no later run offers", counted(o.Skipped, "record"))
 	case o.GivenUp > 0:
 		return fmt.Errorf("the other archive did not take %s, which no later run offers again", counted(o.GivenUp, "delete"))
 	}

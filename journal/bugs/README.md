@@ -420,6 +420,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Backups, restores and purges
 
+- [`purge` kept the name of a hidden source](purge-kept-a-sources-name.md)
 - [`purge` left the copies of a sync, and ids in the log](purge-left-copies-outside-the-folder.md)
 - [`purge` does not reach backups](purge-does-not-reach-backups.md)
 - [A backup in a new folder passed for the current node](a-restored-folder-passed-for-current.md)

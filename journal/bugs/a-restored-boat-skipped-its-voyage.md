@@ -7,7 +7,7 @@
 **Cause.** Its place was in no backup, and the only choices were all or nothing.
 
 **Fix.** The place is [in the backup](../backup-papers.md). If the shore is further on, `--from now` goes back to the write at which `restore` or `accept-loss` went on, since the shore can have had nothing after that.
-Earlier records that the shore lacks are named. Sending them was rejected: the shore may have taken them down.
+Earlier records that the shore lacks are named, and the exit code is 1. Sending them was rejected: the shore may have taken them down.
 
 **Cost.** That one run reads the skipped changes, and asks the shore for their ids.
 

@@ -16,7 +16,7 @@ import (
 // The log has a sources.Guard for each source that has had a hidden record. It is noted before that record is written, so
 // whatever copy of the archive has the record, or has had it, has the guard too.
 
-// guards are by source.
+// guards are by source. Those of a snapshot go by the names of its NotedAs.
 type guards map[string]sources.Guard
 
 func (all guards) add(source string, g sources.Guard) {
@@ -28,7 +28,7 @@ func (all guards) add(source string, g sources.Guard) {
 // of returns the guard of a source. A sender that gets a new key is another source with the same rows, so it is held to
 // the guards and the settings of its other names.
 func (all guards) of(snap *store.Snapshot, source string) sources.Guard {
-	g := all[source]
+	g := all[snap.NotedAs(source)]
 	for name, other := range all {
 		if name != source && sources.SameSender(source, name) {
 			g = g.With(sources.Guard{Own: other.OfNewRows(snap.Clock()).Stricter(snap.LastSetting(name)).Parsed()})
@@ -145,7 +145,7 @@ func (s *server) guardsIn(snap *store.Snapshot) (guards, error) {
 	}
 	all := guards(maps.Collect(snap.Guards()))
 	for source, g := range stored.found {
-		all.add(source, g)
+		all.add(snap.NotedAs(source), g)
 	}
 	return all, nil
 }
@@ -179,7 +179,7 @@ func (s *server) holdBack(snap *store.Snapshot, rows []store.Op, unguarded bool,
 			ofNew[source] = hides
 		}
 		if was, has := gone[row.ID]; has {
-			hides = hides.Stricter(past.ofReturning(source, was, snap.Clock()))
+			hides = hides.Stricter(past.ofReturning(snap.NotedAs(source), was, snap.Clock()))
 		}
 		if hides != (sources.Access{}) {
 			suspects, places, values = append(suspects, row), append(places, i), append(values, hides)

@@ -71,6 +71,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 
 // report returns what a reply says of the guards.
 func (all guards) report(snap *store.Snapshot, source string) sources.Published {
+	source = snap.NotedAs(source)
 	reply := sources.Published{HoldsBack: all.of(snap, source).OfNewRows(snap.Clock()) != sources.Access{}, HasHidden: all[source].Hides(snap.Clock())}
 	for name, g := range all {
 		reply.OthersHave = reply.OthersHave || name != source && g.Hides(snap.Clock())

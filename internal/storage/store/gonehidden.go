@@ -55,7 +55,7 @@ const deleterPrefix = settingPrefix + "\xfe"
 // Deleter has the sequences of a source's first and last DeleterOp.
 type Deleter struct{ First, Last uint64 }
 
-// Deleters returns them by source.
+// Deleters returns them by the names that NotedAs gives their sources.
 func (snap *Snapshot) Deleters() map[string]Deleter {
 	all := map[string]Deleter{}
 	for name, b := range snap.senders {
@@ -69,7 +69,7 @@ func (snap *Snapshot) Deleters() map[string]Deleter {
 // DeleterOp returns an EntryOp that says that the hidden records which are deleted from now on are a source's.
 func DeleterOp(source string) Op {
 	return guardingOp(func(snap *Snapshot) ([]byte, error) {
-		first := cmp.Or(snap.senders[deleterPrefix+source].Number, snap.seq+1)
+		first := cmp.Or(snap.senders[deleterPrefix+snap.NotedAs(source)].Number, snap.seq+1)
 		return appendBatch(nil, deleterPrefix+source, sources.Batch{Number: first}), nil
 	})
 }

@@ -21,7 +21,7 @@ const guardPrefix = settingPrefix + settingPrefix
 
 // Guard returns what GuardOp has noted for a source.
 func (snap *Snapshot) Guard(source string) sources.Guard {
-	b := snap.senders[guardPrefix+source]
+	b := snap.senders[guardPrefix+snap.NotedAs(source)]
 	return sources.Guard{
 		Own: property.Access{Visibility: min(property.Audience(b.Number>>2&3), property.Own), Embargo: record.Time(b.Number >> 5)},
 		Any: property.Access{Visibility: min(property.Audience(b.Number&3), property.Own), Embargo: record.Time(b.Name)},
@@ -29,7 +29,7 @@ func (snap *Snapshot) Guard(source string) sources.Guard {
 	}
 }
 
-// Guards yields each source that has one.
+// Guards yields each source that has one, by the name that NotedAs gives it.
 func (snap *Snapshot) Guards() iter.Seq2[string, sources.Guard] {
 	return func(yield func(string, sources.Guard) bool) {
 		for name := range snap.senders {

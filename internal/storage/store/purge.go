@@ -148,6 +148,7 @@ func (s *Store) followPurge(p *patrol) error {
 // beginEra returns the number of the last file that was begun in an earlier era.
 func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
 	purged, upTo := s.hiddenGone.beforePurge(upTo)
+	emptied := s.emptiedSources()
 	resume := s.stage.pause() // every batch that has borrowed an old book is then staged
 	defer resume()
 	s.turn.lock()
@@ -155,6 +156,7 @@ func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
 	next := s.current.draft()
 	next.era++
 	next.past.purged = purged
+	next.senders = next.senders.withVeiled(emptied)
 	next.past.horizon = max(next.past.horizon, min(next.past.lastGone(), upTo)) // so the next flush removes them
 	s.current.publish(next)
 	s.wal.retireLogsLocked()

@@ -42,7 +42,7 @@ const settingPrefix = "\xff"
 
 // LastSetting returns what SettingOp has noted for a source.
 func (snap *Snapshot) LastSetting(source string) (a sources.Access) {
-	noted := snap.senders[settingPrefix+source]
+	noted := snap.senders[settingPrefix+snap.NotedAs(source)]
 	if noted.Number != 0 {
 		a.Visibility = property.Audience(min(noted.Number, uint64(property.Own))).String()
 	}
@@ -88,6 +88,8 @@ func (all senders) read(seq uint64, r *wire.Reader) {
 func (s *Store) showBatch(next *Snapshot, e entry.Entry) error {
 	all, r := senders{}, wire.NewReader(e.Body)
 	maps.Copy(all, next.senders)
+	name := r
+	all.unveilFor(name.Text())
 	all.read(e.Seq, &r)
 	next.senders = all
 	return malformed(fmt.Sprint("entry ", e.Seq), &r)

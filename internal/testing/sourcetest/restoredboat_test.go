@@ -43,7 +43,7 @@ func TestARestoredBoatForwardsTheRestOfItsVoyage(t *testing.T) {
 			continue
 		}
 		boat.forward(shore, 1, "restored or copied")
-		boat.forward(shore, 0, `lacks "r2"`, "--from", "now")
+		boat.forward(shore, 1, `lacks "r2"`, "--from", "now")
 		shore.holds("", 9)
 
 		// From then on, now means now.
