@@ -63,6 +63,8 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [hints](hints.md) | Why wide searches were late at their true density; hints before proofs; large archives first; what a keeper reads |
 | [buying-less](buying-less.md) | Fewer blind asks across sites, and the floor before most proofs |
 | [weights-from-keepers](weights-from-keepers.md) | Counts of words in the tiers, so that relevance asks few |
+| [proved-counts](proved-counts.md) | What it would cost to check keepers' counts against the signed tiers |
+| [fast-paths](fast-paths.md) | Each threshold outside the index that turns a path on, and the test that forces it |
 | [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |
 | [thin-rounds](thin-rounds.md) | Sharing a thin uplink between rounds of witnessing and word filters |
 | [planner](planner.md), in part | One wave of asks, and asking again for winners |

@@ -68,6 +68,7 @@ type world struct {
 	noHints   bool // keepers are of release 0.5.0
 	lag       time.Duration
 	blamed    []string
+	asked     func(ask.Search) // if not nil, sees each that an owner gets
 	// perReading is how long the work between two readings of the clock takes, within a step.
 	perReading time.Duration
 }
@@ -207,6 +208,9 @@ func (w *world) answer(l parcel) {
 		}
 		search, err := ask.ParseSearch(req.Payload)
 		must(w.t, err)
+		if w.asked != nil {
+			w.asked(search)
+		}
 		if o.firstLimit, o.lastLimit = cmp.Or(o.firstLimit, search.Page.Limit), search.Page.Limit; o.generous {
 			search.Bodies = search.Page.Limit
 		}
@@ -266,7 +270,7 @@ func (o *owner) search(q *query.Query, s ask.Search) []byte {
 		if bytes += len(h.Body); i >= s.Bodies || full || !s.Keeps(bytes) {
 			h.Body = nil
 		}
-		payload = ask.AppendHit(payload, h.Rank, h.ID, h.Body)
+		payload = ask.AppendRest(ask.AppendHit(payload, h.Rank, h.ID, h.Body), h.Rest)
 	}
 	for _, g := range s.Page.Groupings {
 		payload = ask.AppendTable(payload, countBy(q, &g, o).Table())
@@ -278,7 +282,7 @@ func (o *owner) search(q *query.Query, s ask.Search) []byte {
 func scan(q *query.Query, page query.Page, owners ...*owner) (hits []Hit) {
 	for _, o := range owners {
 		for _, r := range o.records {
-			at := query.Position{Rank: page.Rank(r, q.ScoredWords()), Archive: o.archive, ID: r.ID}
+			at := page.Position(r, o.archive, q.ScoredWords())
 			if q.Match(r) && (page.After == nil || at.Compare(*page.After) > 0) && (page.Floor == nil || at.Rank >= *page.Floor) {
 				hits = append(hits, Hit{at, r.JSON})
 			}

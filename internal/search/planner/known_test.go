@@ -44,11 +44,14 @@ func TestKnownWeightsOfManyArchivesThatCountDeletedRecords(t *testing.T) {
 func TestKnownKeeperWhoseFalseCountsSwayAWeight(t *testing.T) {
 	w, req := uneven(t, 3, 61)
 	honest, _ := w.search(req)
-	for _, o := range w.owners[1:] {
+	lied := map[int]bool{} // by group, so that its other keepers are sound
+	for id, o := range w.owners {
+		group := manifest.Group(wire.NodeID(id), manifest.Groups(w.members.Roster))
 		o.alter = func(op ask.Op, r *ask.Reply) {
-			if op != ask.OpTally {
+			if op != ask.OpTally || lied[group] {
 				return
 			}
+			lied[group] = true
 			var lie []byte
 			for in := wire.NewReader(r.Payload); in.Len() > 0; in.Take(int(in.Uvarint() >> 2)) {
 				lie = append(binary.AppendUvarint(lie, 1<<2|uint64(manifest.Proved)), 0) // no record has the word
@@ -57,5 +60,5 @@ func TestKnownKeeperWhoseFalseCountsSwayAWeight(t *testing.T) {
 		}
 	}
 	r, _ := w.search(req)
-	expectFailure(t, len(w.blamed) > 0 || slices.Equal(r.Weights.IDF, honest.Weights.IDF), "the weights are %v, and were %v", r.Weights.IDF, honest.Weights.IDF)
+	expectFailure(t, slices.Equal(r.Weights.IDF, honest.Weights.IDF), "the weights are %v, and were %v", r.Weights.IDF, honest.Weights.IDF)
 }

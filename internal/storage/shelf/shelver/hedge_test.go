@@ -94,14 +94,26 @@ func TestHedgesAndFailuresCountEachSegmentOnce(t *testing.T) {
 			r.settings.Copies = copies
 			r.must(r.settings.Save(r.home))
 			r.fill(3000)
-			for range 60 {
+			for round := range 40 {
 				for i := range r.shelves {
-					r.change(i, func(m *machine) { m.work, m.fails = time.Duration(r.IntN(1<<r.IntN(11)))*time.Millisecond, false })
+					r.change(i, func(m *machine) { m.work, m.fails = 0, false })
+				}
+				for range 40 { // which earns hedges, and makes the head impatient again
+					_, err := idsOf(r.head, query.All(), query.Page{Limit: 1, Order: query.Nearest, By: new(query.Basis)})
+					r.must(err)
+				}
+				for i := range r.shelves {
+					r.change(i, func(m *machine) { m.work = time.Duration(200*(round%2)+r.IntN(1<<(6+r.IntN(4)))) * time.Millisecond })
 				}
 				for range copies - 1 {
-					r.change(r.IntN(len(r.shelves)), func(m *machine) { m.fails = r.IntN(2) == 0 })
+					r.change(r.IntN(len(r.shelves)), func(m *machine) { m.fails = r.IntN(4) > 0 })
 				}
-				r.compare(2)
+				snap, found := r.head.Snapshot(), new(store.Result)
+				r.must(snap.Search(found, query.All(), query.Page{Count: true}, store.Fetch{}, nil))
+				if snap.Release(); found.Count != 3000 {
+					r.Fatalf("round %d counted %d", round, found.Count)
+				}
+				r.compare(1)
 			}
 			if hedges := r.head.Shelves().Stats.Hedges.Load(); hedges < 50 {
 				r.Errorf("only %d calls were hedged", hedges)

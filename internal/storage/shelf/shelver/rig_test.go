@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/query/querytest"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
@@ -33,17 +34,18 @@ import (
 type rig struct {
 	*testing.T
 	*rand.Rand
-	began    time.Time
-	running  sync.WaitGroup
-	home     *vfs.Mem
-	settings Settings
-	epoch    atomic.Uint64
-	floor    atomic.Uint64 // the most that Authority gives
-	follows  atomic.Bool
-	serial   int
-	memory   int64         // of each shelf that starts
-	delay    time.Duration // before each call for a file, so that jobs take time
-	logged   strings.Builder
+	began      time.Time
+	running    sync.WaitGroup
+	home       *vfs.Mem
+	settings   Settings
+	epoch      atomic.Uint64
+	floor      atomic.Uint64 // the most that Authority gives
+	follows    atomic.Bool
+	serial     int
+	ofEachKind bool          // new records have every kind of value
+	memory     int64         // of each shelf that starts
+	delay      time.Duration // before each call for a file, so that jobs take time
+	logged     strings.Builder
 
 	disks              [2]*vfs.Mem
 	head, mirror, twin *store.Store
@@ -256,9 +258,13 @@ func (r *rig) ship() {
 func (r *rig) record(id, word string) *record.Record {
 	r.serial++
 	when := time.Date(2020, 1, 1+r.IntN(400), 0, 0, 0, 0, time.UTC) // many tie
+	more := ""
+	if r.ofEachKind {
+		more = querytest.Properties(r.Rand)
+	}
 	made, err := record.Parse(fmt.Appendf(nil,
-		`{"type":"Feature","id":%q,"geometry":{"type":"Point","coordinates":[%d,%d]},"properties":{"datetime":%q,"title":"survey w%d w%d %s","keywords":["k%d"],"n":%d}}`,
-		id, r.IntN(40), r.IntN(40), when.Format(time.RFC3339), r.IntN(5), r.IntN(50), word, r.IntN(9), r.serial))
+		`{"type":"Feature","id":%q,"geometry":{"type":"Point","coordinates":[%d,%d]},"properties":{%s"datetime":%q,"title":"survey w%d w%d %s","keywords":["k%d"],"n":%d}}`,
+		id, r.IntN(40), r.IntN(40), more, when.Format(time.RFC3339), r.IntN(5), r.IntN(50), word, r.IntN(9), r.serial))
 	r.must(err)
 	return made
 }

@@ -51,7 +51,7 @@ func (r *rig) wantScan(all []*record.Record, q *query.Query, p query.Page, f sto
 	var want, got []hit
 	var count int64
 	for _, made := range all {
-		if at := (query.Position{Rank: p.Order.Rank(made.Sort), Archive: "a", ID: made.ID}); q.Match(made) {
+		if at := p.Position(made, "a", q.ScoredWords()); q.Match(made) {
 			if count++; (p.After == nil || at.Compare(*p.After) > 0) && (p.Floor == nil || at.Rank >= *p.Floor) {
 				want = append(want, hit{at, string(made.JSON)})
 			}
@@ -65,7 +65,7 @@ func (r *rig) wantScan(all []*record.Record, q *query.Query, p query.Page, f sto
 	defer snap.Release()
 	r.must(snap.For(property.Own).SearchWithin(found, q, p, f, shelf.Patience{Within: within}))
 	for _, h := range found.Hits {
-		got = append(got, hit{query.Position{Rank: h.Rank, Archive: "a", ID: strings.Clone(h.ID)}, string(h.Body)})
+		got = append(got, hit{query.Position{Rank: h.Rank, Rest: h.Rest, Archive: "a", ID: strings.Clone(h.ID)}, string(h.Body)})
 	}
 	if !slices.Equal(got, want[:min(len(want), p.Limit)]) || found.More != (len(want) > p.Limit) || p.Count && found.Count != count {
 		r.Fatalf("%v, %+v: %d hits (more: %v) and a count of %d, for a scan's %d and %d", q, p, len(got), found.More, found.Count, len(want), count)
