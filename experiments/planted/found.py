@@ -35,4 +35,5 @@ FAULTS = [
     Fault("A search from before the mirror opened", "replication/mirror/follower.go", "f.inherited-now.Mono", "0", (Tests("replication/mirror", "TestADeleteWaitsForSearchesFromBefore"),)),
     Fault("Witnesses removed during recovery", "replication/witness/pledge_change.go", "w.nextWatch = now.Mono //", "//", story("witnesses-removed-during-recovery")),
     Fault("A tail heard while unpaired (20270109300)", "replication/register/machine.go", "if m.state.unpaired() { //", "if false { //", story("tail-heard-while-unpaired")),
+    Fault("An old copy beside a later mirror (434)", "replication/register/hear.go", " || m.onlyOtherMayHave(r.Tail)", "", story("paired-copy-beside-a-later-mirror")),
 ]

@@ -303,6 +303,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Mirrors and fail-over
 
+- [A paired node's old copy took nothing from its mirror](old-copy-passed-over-its-mirror.md)
 - [A node that had heard a tail while unpaired never led](tail-heard-while-unpaired.md)
 - [A hosted mirror stopped learning its host's rosters](hosted-mirror-was-left-behind.md)
 - [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md)

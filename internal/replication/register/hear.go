@@ -63,6 +63,12 @@ func (m *Machine) predatesReset(t *Tail) bool {
 	return true
 }
 
+// onlyOtherMayHave reports whether the second machine's tail has entries that a starting first one lacks, and whose witnesses may all
+// have been removed. Its operator can vouch only for a folder that has them.
+func (m *Machine) onlyOtherMayHave(t *Tail) bool {
+	return m.first && !m.mandate.MayLead && m.own().before(t.Position) && slices.ContainsFunc(m.judged(), m.thin)
+}
+
 // hearTail takes a tail that one of the archive's machines has made.
 func (m *Machine) hearTail(r *Message, sealed bool) {
 	if m.highest = max(m.highest, r.Tail.Epoch); m.best.older(r.Tail.Position) {
@@ -146,7 +152,7 @@ func (m *Machine) HearOther(body []byte) error {
 				r.Position, r.Tail = Position{}, nil
 			}
 			// Its folder is part of a quorum only in the place of the witnesses.
-			if r.Tail != nil && (len(r.Entries) > 0 || slices.ContainsFunc(m.judged(), m.orphaned)) {
+			if r.Tail != nil && (len(r.Entries) > 0 || slices.ContainsFunc(m.judged(), m.orphaned) || m.onlyOtherMayHave(r.Tail)) {
 				m.hearTail(r, false)
 			}
 			m.hear(now, &m.other, r)
