@@ -29,8 +29,10 @@ func (p *progress) lags(before *progress) bool {
 			return false
 		}
 	case paired && p.Began == before.Began: // a register's entries belong to no era
+	case p.WroteBefore(before.Descent): // whatever the numbers: a machine that was replaced may have more entries, which nobody acknowledged
+		return true
 	case !before.Passed(p.Wrote):
-		return p.WroteBefore(before.Descent)
+		return false
 	case p.Began != before.Began:
 		return true
 	}

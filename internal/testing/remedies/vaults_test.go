@@ -101,3 +101,32 @@ func TestASnapshotFromBeforeALossToDamagePushesOutNoBackup(t *testing.T) {
 	clustertest.MustRun(t, "backup", "--dir", snapshot, "--into", a.vault, "--keep", "1")
 	a.restores(latest)
 }
+
+// The two histories part within one era, and no loss is accepted. The former machine has the higher numbers.
+func TestABackupOfAReplacedMachinePushesOutNoBackup(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	a, early := newArchive(t, 1, false), t.TempDir()
+	a.add(1)
+	a.run("backup", "--to", early)
+	a.add(20)
+	former := a.snapshot()
+	entries, err := os.ReadDir(a.Folder(0))
+	a.must(err)
+	for _, e := range entries {
+		if name := e.Name(); name != config.KeyFile && name != "write.token" {
+			a.must(os.RemoveAll(filepath.Join(a.Folder(0), name)))
+		}
+	}
+	a.run("restore", "--from", early)
+	a.Launch(0)
+	a.says("vouch")
+	a.run("vouch")
+	a.Up()
+	a.add(1)
+	a.Stop(0)
+	latest := a.run("backup", "--into", a.vault)
+	clustertest.MustRun(t, "backup", "--dir", former, "--into", a.vault, "--keep", "1")
+	a.restores(latest)
+}
