@@ -6,7 +6,9 @@ calm_patience=300 # the seconds that a lane may still spend in await_calm
 trap 'for lane in $(jobs -p); do kill -- "-$lane" 2>/dev/null || true; done; exit 1' INT TERM
 
 # What more than one lane needs is installed first, since only one apt-get can run at a time.
-if [[ $EUID == 0 ]] && ! hash ip nft strace flake8 mypy shellcheck jq ogr2ogr 2>/dev/null; then
+# A caller that needs only some of it names those programs in `tools`.
+[[ -v tools ]] || tools=(ip nft strace flake8 mypy shellcheck jq ogr2ogr)
+if [[ $EUID == 0 ]] && ! hash "${tools[@]}" 2>/dev/null; then
 	apt-get update -qq
 	DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes --no-install-recommends iproute2 nftables strace flake8 mypy shellcheck jq gdal-bin >/dev/null
 fi
