@@ -214,7 +214,23 @@ func (po *poller) announced(now clock.Instant) bool {
 	}
 	lagging := slices.ContainsFunc(po.member.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
 	if lagging {
-		po.poll(now, stores, admitted, count, pollDials)
+		po.poll(now, po.onlyStuck(now, stores, admitted), admitted, count, pollDials)
 	}
 	return !lagging
+}
+
+// onlyStuck narrows a poll that needs every member to one that keeps giving the same answer, if there is one, since no other's
+// can end the wait meanwhile. After a loss of power all do so for about 20 s.
+func (po *poller) onlyStuck(now clock.Instant, known func(wire.NodeID) uint64, oldest uint64) func(wire.NodeID) uint64 {
+	members := po.member.roster.Members
+	stuck := slices.IndexFunc(members, func(m roster.Member) bool {
+		e := po.shows(m.ID)
+		return known(m.ID) < oldest && e.heardAt-e.changedAt >= 2*restMost && now.Mono < e.heardAt+2*restMost
+	})
+	return func(id wire.NodeID) uint64 {
+		if stuck >= 0 && id != members[stuck].ID {
+			return oldest
+		}
+		return known(id)
+	}
 }

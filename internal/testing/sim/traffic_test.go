@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -37,6 +38,20 @@ func TestAWitnessThatMustWaitIsNotAskedWithoutPause(t *testing.T) {
 		if s.Advance(6 * time.Second); sent > c.most || s.Err() != nil {
 			t.Errorf("%s: %d messages in 6 s; %v", name, sent, s.Err())
 		}
+	}
+}
+
+// A newcomer needs the word of every member, and none can give it for 20 s after a loss of power.
+func TestNewcomersWaitForOneMemberAtATime(t *testing.T) {
+	s := tell(t, "found size=16; crash n0..n15; start n0..n15; advance by=4s; admit n0 count=4; advance by=7s")
+	sent, newcomers := 0, s.Nodes[16:]
+	s.garble = func(body []byte) []byte { sent++; return body }
+	if s.Advance(6 * time.Second); sent > 900 {
+		t.Errorf("%d messages in 6 s", sent)
+	}
+	joined := func() bool { return !slices.ContainsFunc(newcomers, func(n *Node) bool { return !n.Ready() }) }
+	if !s.Await(7*time.Second, joined) || s.Err() != nil {
+		t.Errorf("the newcomers are not ready 24 s after the members started; %v", s.Err())
 	}
 }
 
