@@ -32,10 +32,10 @@ func (n *Node) stored(id string) []byte {
 
 // auditSaved checks, at a start, that the store holds exactly the writes that reached this disk.
 func (n *Node) auditSaved() {
-	if n.uncopied != nil && n.unsaved(n.disk.writes) != "" {
-		n.disk.writes = *n.uncopied
+	if n.disk.uncopied != nil && n.unsaved(n.disk.writes) != "" {
+		n.disk.writes = *n.disk.uncopied
 	}
-	n.uncopied = nil
+	n.disk.uncopied = nil
 	if id := n.unsaved(n.disk.writes); id != "" {
 		n.world.violate("%s did not save %s: it holds %q", n.Archive, id, n.stored(id))
 	}
@@ -161,11 +161,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 	beside := n.doubled && n.twin.process != nil
 	if forgiven && (n.restored || n.doubled) || n.restored && n.mirrors == nil && !beside {
 		if n.rebase(); beside {
-			for _, write := range n.twin.disk.writes {
-				if write.acked == never {
-					n.add(write)
-				}
-			}
+			n.addUnsettled(n.twin.disk.writes)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type Disk struct {
 	// A copy was taken at this time, and by files if it is no snapshot, of a folder that has run.
 	takenAt time.Duration
 	byFiles bool
+	// uncopied, if not nil, is the writes that it has if the last copy from its mirror was lost with the power.
+	uncopied *[]*Write
 }
 
 var errDisk = errors.New("the disk failed")
@@ -80,7 +82,7 @@ func (n *Node) FailDisk(share float64) {
 
 // Copy returns a snapshot of the node's whole folder.
 func (n *Node) Copy() Disk {
-	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting, n.disk.notedAt, n.disk.pledgedUnder, n.world.now, false}
+	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting, n.disk.notedAt, n.disk.pledgedUnder, n.world.now, false, n.disk.uncopied}
 }
 
 // ByFiles returns the folder as a copy of its files would leave it, where Copy is a snapshot of their disk.
@@ -97,7 +99,7 @@ func (n *Node) Restore(d Disk, whole bool) {
 	n.Kill()
 	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
 	n.disk.data, n.disk.writes, n.disk.pledgedUnder, n.restored = d.data.Clone(), d.writes, d.pledgedUnder, true
-	n.disk.notedAt, n.uncopied = d.notedAt, nil
+	n.disk.notedAt, n.disk.uncopied = d.notedAt, d.uncopied
 	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
 	n.world.loseSince(n, d.takenAt, whole && d.takenAt > 0)
 	if whole {

@@ -228,7 +228,7 @@ func (f *faults) attend(n *Node) {
 	switch lost := strings.Contains(problem, "accept-loss"); {
 	case lost && n.process.Register.Status().State == register.Behind && n.Mirror != nil && !n.bothWentBack(): // it must refill by itself
 		return
-	case lost && !n.behind() && !n.lacksNote() && !n.lacksLapse():
+	case lost && !n.behind() && !n.lacksNote() && !n.lacksLapse() && !n.lacksClosing():
 		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
 	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):
 		n.Restore(taken.Disk, false)

@@ -65,3 +65,46 @@ func TestOnlyAFaultExcusesAWitnessFromAWrite(t *testing.T) {
 		}
 	}
 }
+
+// Seed 1799603086865 of TestUnpaired. The power fails at each step of a refill, and the disk is copied before the node starts again.
+func TestTheJudgeKnowsThatACopyOfACutRefillMayLackIt(t *testing.T) {
+	for step := 1; step <= 60; step++ {
+		s := tell(t, "found size=1 mirrors=1 unpaired; wipe n0")
+		n := s.Nodes[0]
+		n.CrashWithin(step, func() {})
+		s.play("start n0; advance by=1s; kill n0; copy n0")
+		n.disk.setHook(nil)
+		if s.play("start n0; advance by=1s; rollback n0; wipe m0 machine; start m0 n0; advance by=3s"); s.Err() != nil {
+			t.Fatalf("step %d: %v", step, s.Err())
+		}
+	}
+}
+
+// Seed 1799603087534 of TestNights. A clone's original has queued two records, and has since deleted one. Then both are confirmed.
+func TestTheJudgeRevivesNoQueuedRecordThatWasDeleted(t *testing.T) {
+	a, b := Put("a", "erosion", nil, 1).Record, Put("b", "erosion", nil, 2).Record
+	queued, deletion := &Write{values: []idValue{{"a", a}, {"b", b}}, acked: never}, &Write{values: []idValue{{"a", nil}}, acked: time.Second}
+	var l ledger
+	l.add(queued)
+	l.add(deletion)
+	l.add(&Write{values: []idValue{{"b", nil}}, acked: 2 * time.Second}) // as the clone has it
+	l.addUnsettled([]*Write{queued, deletion})
+	queued.acked = 3 * time.Second
+	if gotA, gotB := l.possible("a", time.Minute, nil), l.possible("b", time.Minute, nil); len(gotA) != 1 || gotA[0] != nil || len(gotB) != 1 || gotB[0] != b {
+		t.Errorf("a may be %v, and b %v", gotA, gotB)
+	}
+}
+
+// Seed 1799603086874 of TestMixed. A reset closes a pair's register, and both disks go back to before that entry.
+func TestTheJudgeKnowsOfALostClosing(t *testing.T) {
+	s := tell(t, "found size=4 mirrors=1; copy n0 m0; reset n0 / n1; advance by=30s; kill n0 m0; rollback n0; rollback m0 machine; start m0 n0; advance by=30s")
+	n := s.Nodes[0]
+	if problem := n.process.Witness.Status().Problem; !strings.Contains(problem, "accept-loss") || n.lacksClosing() {
+		t.Fatalf("the node says %q, or is excused before the model knows that both disks went back", problem)
+	}
+	n.lostBoth = true
+	f := newFaults(s.World, newClients(s.World))
+	if reason := s.poll(healLimit, 2*time.Second, func() string { f.attend(n); return s.unready() }); reason != "" || s.Err() != nil {
+		t.Error(reason, s.Err())
+	}
+}

@@ -18,6 +18,7 @@ type ledger struct {
 	values map[string][]value
 	writes []*Write // all that reached a store
 	lapses []lapse
+	closed []lapse // the entries that closed its registers, which no client sent either
 
 	restored   bool          // its data folder was replaced at some time
 	rolledBack bool          // so was its whole machine
@@ -82,6 +83,21 @@ func (l *ledger) add(write *Write) {
 			l.ids = append(l.ids, v.id)
 		}
 		l.values[v.id] = append(l.values[v.id], value{v.record, write})
+	}
+}
+
+// addUnsettled adds again what an original may yet show or acknowledge: the values of its unacknowledged writes,
+// but for those that it has since replaced by an acknowledged one.
+func (l *ledger) addUnsettled(writes []*Write) {
+	for i, write := range writes {
+		for _, v := range write.values {
+			replaces := func(later *Write) bool {
+				return later.acked != never && slices.ContainsFunc(later.values, func(other idValue) bool { return other.id == v.id })
+			}
+			if write.acked == never && !slices.ContainsFunc(writes[i+1:], replaces) {
+				l.values[v.id] = append(l.values[v.id], value{v.record, write})
+			}
+		}
 	}
 }
 

@@ -59,9 +59,7 @@ type Node struct {
 	board     int // counts its moves to a clone of its machine
 	memory    memory
 	removed   bool
-	// uncopied, if not nil, is the writes that its disk has if the last copy from its mirror was lost with the power.
-	uncopied *[]*Write
-	pledged  []*Node // its witnesses, when it last answered
+	pledged   []*Node // its witnesses, when it last answered
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
 	loyal                    []*Node   // the members that reach this twin in place of the original
@@ -311,6 +309,7 @@ func (p *process) changed() {
 	}
 	p.mirrorChanged()
 	p.watchResets()
+	p.noteClosing()
 	w, status := p.node.world, p.Witness.Status()
 	if w.logf("%s: %+v", p.node.Archive, status); status.Answers && p.node.original == nil {
 		p.node.pledged = p.witnesses()

@@ -70,8 +70,8 @@ func (g *program) step() {
 // noteCopy gives the node's disk the writes that it may have taken from the mirror's.
 func (g *program) noteCopy() {
 	if seq, copied := g.Copied(); copied {
-		if g.node.uncopied = nil; g.carrier.dead { // the swap may not have lasted
-			g.node.uncopied = new(g.node.disk.writes)
+		if g.node.disk.uncopied = nil; g.carrier.dead { // the swap may not have lasted
+			g.node.disk.uncopied = new(g.node.disk.writes)
 		}
 		g.node.disk.writes = slices.DeleteFunc(slices.Clone(g.node.Mirror.disk.writes), func(write *Write) bool { return write.Token.Seq > seq })
 	}
