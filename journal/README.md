@@ -141,6 +141,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [link-core](link-core.md) | A core for the link, and requests in `wire.Net` |
 | [link-format](link-format.md) | Version 4 of the link |
+| [joint-starts](joint-starts.md) | How handshakes are bounded when many nodes start on one machine |
 | [jams](jams.md) | Why the network of a host of many members stayed full, and how the links to it now send less |
 | [stalls-and-losses](stalls-and-losses.md) | The ledger of a search's packets; telling a stall from a loss; idle paths; trains of datagrams; the waves of a head |
 | [pacing](pacing.md) | One paced queue for each node, and retries by datagram |

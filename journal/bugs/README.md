@@ -920,3 +920,5 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [After read errors at a start, followers were not told of a delete](unread-audience-hid-a-delete.md)
 - [A hiding that was sent again waited for no debt](resent-hiding-waited-for-nothing.md)
 - [`publish --new-rows` failed at a node that was cut off, and took effect](publish-new-rows-was-not-queued.md)
+- [Members that started together on a busy machine never got linked](joint-start-jammed.md)
+- [An untuned `cluster up` waited for minutes after all nodes were ready](untuned-cluster-up-waited.md)

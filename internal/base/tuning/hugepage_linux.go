@@ -42,6 +42,9 @@ func AdviseHugePages(garbage int64) {
 		advise(code.from, end, unix.MADV_COLLAPSE)
 		advise(end, constants.to, unix.MADV_COLLAPSE)
 	}
+	if os.Getenv(scantVariable) == "on" {
+		return
+	}
 	for _, heap := range all {
 		if heap.from <= grown && grown < heap.to {
 			advise(heap.from, grown+heapBytes, unix.MADV_HUGEPAGE)

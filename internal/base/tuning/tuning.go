@@ -10,7 +10,12 @@ import (
 	"strconv"
 )
 
-const variable, shareVariable, crowdVariable = "TIDEWATER_TUNING", "TIDEWATER_TUNING_SHARE", "TIDEWATER_TUNING_CROWD"
+const (
+	variable      = "TIDEWATER_TUNING"
+	shareVariable = variable + "_SHARE"
+	crowdVariable = variable + "_CROWD"
+	scantVariable = variable + "_SCANT"
+)
 
 // Setting is what a launcher puts in the environment of a node that it tunes.
 const Setting = variable + "=on"
@@ -37,6 +42,9 @@ const CrowdSetting = crowdVariable + "=on"
 func Crowded() bool { return crowded }
 
 var crowded = On() && os.Getenv(crowdVariable) == "on"
+
+// ScantSetting is what a launcher adds for a node whose share of the machine's memory has no room for what huge pages waste.
+const ScantSetting = scantVariable + "=on"
 
 // Weight is how much of a busy machine a node may claim.
 type Weight uint8

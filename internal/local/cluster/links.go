@@ -20,11 +20,11 @@ func awaitLinks(ctx context.Context, client *http.Client, nodes []Node) error {
 		if n.Token == "" { // a mirror or a shelf
 			continue
 		}
-		for left, progress := coldLinks(ctx, client, n.URL), time.Now(); left > 0; {
+		for left, progress := coldLinks(ctx, client, n), time.Now(); left > 0; {
 			if !clock.Sleep(ctx, linksPoll) || time.Since(progress) > linksPatience {
 				return ctx.Err()
 			}
-			if now := coldLinks(ctx, client, n.URL); now < left {
+			if now := coldLinks(ctx, client, n); now < left {
 				left, progress = now, time.Now()
 			}
 		}
@@ -33,12 +33,13 @@ func awaitLinks(ctx context.Context, client *http.Client, nodes []Node) error {
 }
 
 // coldLinks returns how many links a node has yet to try. If it does not say, that is more than any node has.
-func coldLinks(ctx context.Context, client *http.Client, url string) (cold int) {
+func coldLinks(ctx context.Context, client *http.Client, n Node) (cold int) {
 	const unknown = 1 << 30
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/metrics", nil)
 	if err != nil {
 		return unknown
 	}
+	request.Header.Set("Authorization", "Bearer "+n.Token) // without it the node would search the machine's sockets for a proxy
 	reply, err := client.Do(request)
 	if err != nil {
 		return unknown

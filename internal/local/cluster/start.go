@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/sockets"
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/node/config"
@@ -35,7 +36,7 @@ type Launcher struct {
 
 const (
 	// crowd is the number of nodes on one machine beyond which their garbage collections are staggered,
-	// and they aim at crowdMiB of memory each.
+	// and they aim at crowdMiB of memory each, if the machine has that much.
 	crowd    = 256
 	crowdMiB = 76
 	// Among up to fewPerCore processes for each core, a head or a shelf gets two threads at least, since its archive is large.
@@ -68,7 +69,10 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOGC=", 50+rand.N(50)))
 		// With cold caches, sampling allocations as often as Go does takes a 200th of their CPU.
 		cmd.Env = append(cmd.Env, fmt.Sprint("GODEBUG=memprofilerate=", 8<<20), tuning.CrowdSetting)
-		cmd.Args = append(cmd.Args, fmt.Sprint("--memory-mib=", crowdMiB))
+		mib := memoryShare(memory.Physical(), l.Neighbours)
+		if cmd.Args = append(cmd.Args, fmt.Sprint("--memory-mib=", mib)); mib < crowdMiB {
+			cmd.Env = append(cmd.Env, tuning.ScantSetting)
+		}
 	}
 	if tuning.Wanted() {
 		cmd.Env = append(cmd.Env, tuning.Setting)
@@ -92,6 +96,11 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	}
 	pid = cmd.Process.Pid
 	return pid, cmd.Process.Release()
+}
+
+// memoryShare returns the MiB at which each node of a crowd aims. The rest of the machine's bytes are for the kernel's sockets and the files.
+func memoryShare(machine int64, nodes int) int64 {
+	return min(max(machine*2/3/int64(nodes)>>20, 1), crowdMiB)
 }
 
 // isShelved reports whether a folder is that of a head or a shelf.

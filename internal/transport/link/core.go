@@ -53,6 +53,8 @@ type Limits struct {
 type Config struct {
 	Node
 	Host Host
+	// AwaitGreetings, if set, times them in place of the Host's timer, and may allow more than the time that is left.
+	AwaitGreetings func(left time.Duration, giveUp func()) (stop func())
 	// Port is nil if there can be no datagrams.
 	Port Port
 	// Random is for the core alone. It must differ between runs of a machine.

@@ -74,6 +74,15 @@ func (d *Dial) failSoonLocked(cause error) {
 	d.stopLocked = func() { failure.Stop() }
 }
 
+// Leaving reports that a host which made the dial wait now begins to connect. That wait says nothing of the peer.
+func (d *Dial) Leaving() {
+	d.link.mu.Lock()
+	defer d.link.mu.Unlock()
+	now := d.link.core.now()
+	d.link.core.warmer.recent.postpone(d, d.began+now-d.left)
+	d.left = now
+}
+
 // Connected reports that TCP's handshake is over.
 func (d *Dial) Connected() {
 	d.link.mu.Lock()

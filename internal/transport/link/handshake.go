@@ -25,8 +25,8 @@ type handshake struct {
 	// spare is how many more steps the peer may send that this end has already.
 	spare uint64
 
-	timeout Timer
-	place   *list.Element // in Core.handshakes
+	stopTimeout func()
+	place       *list.Element // in Core.handshakes
 
 	// Guarded by link.mu.
 	unsent [][]byte // records that wait for Refill
@@ -58,9 +58,17 @@ func (l *link) openLocked(s Stream, peer Peer, h *handshake, within time.Duratio
 	if h.place = l.core.handshakes.add(func() { c.interrupt(h, errRetired) }); h.place == nil {
 		return nil, errRetired
 	}
-	h.timeout = l.core.cfg.Host.AfterFunc(within, func() { c.interrupt(h, errSlowHandshake) })
+	h.stopTimeout = l.core.awaitGreetings(within, func() { c.interrupt(h, errSlowHandshake) })
 	s.Start(c)
 	return c, nil
+}
+
+func (m *Core) awaitGreetings(left time.Duration, giveUp func()) (stop func()) {
+	if m.cfg.AwaitGreetings != nil {
+		return m.cfg.AwaitGreetings(left, giveUp)
+	}
+	timer := m.cfg.Host.AfterFunc(left, giveUp)
+	return func() { timer.Stop() }
 }
 
 // interrupt ends a connection that is still in its handshake.
@@ -74,7 +82,7 @@ func (c *Conn) interrupt(h *handshake, cause error) {
 
 // endHandshake lets go of what waits for its end.
 func (c *Conn) endHandshake() {
-	c.handshake.timeout.Stop()
+	c.handshake.stopTimeout()
 	c.link.core.handshakes.remove(c.handshake.place)
 }
 

@@ -18,7 +18,7 @@ type Host interface {
 	// AfterFunc calls f once d has passed.
 	AfterFunc(d time.Duration, f func()) Timer
 	// Dial connects to a host and port, and runs the TLS handshake. It reports to d, and ends with Secured or Failed.
-	// It allows ConnectTimeout and then HandshakeTimeout. After cancel it need report nothing more.
+	// It allows ConnectTimeout and then HandshakeTimeout, or more while it is short of CPU. After cancel it need report nothing more.
 	Dial(addr string, d *Dial) (cancel func())
 	// Secure takes over a circuit. For LinkService it runs the TLS handshake within HandshakeTimeout: as the caller, and
 	// then it reports to d like Dial, or with a nil d as the acceptor, and then it calls Core.Accept.

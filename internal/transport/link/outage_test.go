@@ -35,3 +35,20 @@ func TestALinkWhoseHandshakesStalledAtABusyStartIsSoonBack(t *testing.T) {
 		t.Errorf("the link is %+v", m.Path(1))
 	}
 }
+
+// A dial with no answer would be taken to have met a router, and be made again through relays.
+func TestADialsWaitAtItsOwnHostIsNotHeldAgainstThePeer(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	m := w.start(0)
+	m.warmer.stop()
+	m.Connect(1)
+	d := m.linkTo(1).dial
+	d.stopLocked()
+	w.run(ConnectTimeout)
+	if d.Leaving(); d.swallowedLocked() || d.left != w.now {
+		t.Errorf("at %v it began at %v, and left at %v", w.now, d.began, d.left)
+	}
+	if w.run(ConnectTimeout); !d.swallowedLocked() {
+		t.Error("the peer's own silence does not count")
+	}
+}

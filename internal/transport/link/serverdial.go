@@ -33,7 +33,7 @@ func (d *Dial) connectLocked() {
 	}
 	now := m.now()
 	if d.admission == queued {
-		d.began = now
+		m.warmer.recent.postpone(d, now)
 	}
 	switch d.admission = d.server.admit(d, l.backlog != nil, now); d.admission {
 	case admitted:

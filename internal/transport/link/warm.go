@@ -236,6 +236,13 @@ func (r *recentDials) remove(d *Dial) {
 	}
 }
 
+// postpone changes when a dial began, which count reads without the link's lock. The caller holds that.
+func (r *recentDials) postpone(d *Dial, began time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d.began = began
+}
+
 func (r *recentDials) count(now time.Duration) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()

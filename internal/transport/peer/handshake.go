@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -14,6 +15,12 @@ import (
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/mtls"
 )
+
+// A connection that has waited for staleAfter is not worth a handshake, since its dialler would give up before the end.
+// An acceptor with a long queue would otherwise work only for those.
+const staleAfter = link.HandshakeTimeout * 3 / 4
+
+var errStale = errors.New("it has waited too long to be accepted")
 
 // newTLSConfig serves both ends. Any key passes, and the core then looks it up in the roster.
 func newTLSConfig(key ed25519.PrivateKey, r *roster.Roster) (*tls.Config, error) {
@@ -42,6 +49,7 @@ func (m *Mesh) dial(ctx context.Context, addr string, d *link.Dial) error {
 		return ctx.Err()
 	}
 	defer leave()
+	d.Leaving()
 	tcp, err := m.dialer.Dial(ctx, addr)
 	if err != nil {
 		return err
@@ -86,6 +94,9 @@ func (m *Mesh) acceptAll() {
 }
 
 func (m *Mesh) accept(tcp net.Conn) error {
+	if waitedInBacklog(tcp) > staleAfter {
+		return errStale
+	}
 	s, peer, err := m.secure(m.ctx, tcp, tls.Server)
 	if err != nil {
 		m.failedAccepts.Add(1)
@@ -94,13 +105,21 @@ func (m *Mesh) accept(tcp net.Conn) error {
 	return m.Accept(s, peer)
 }
 
+// waitedInBacklog returns for how long nothing has come on a connection that was just accepted, or zero if the system does not say.
+func waitedInBacklog(tcp net.Conn) (quiet time.Duration) {
+	if raw, err := tcp.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _, quiet = kernelArrivals(fd) })
+	}
+	return quiet
+}
+
 // secure runs the TLS handshake, as tls.Client or tls.Server.
 func (m *Mesh) secure(ctx context.Context, tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*stream, link.Peer, error) {
 	raw, err := newSocket(tcp)
 	if err != nil {
 		return nil, link.Peer{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, link.HandshakeTimeout)
+	ctx, cancel := m.handshakeContext(ctx)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = tcp.Close() })
 	s := &stream{socket: raw, mesh: m, tls: side(raw, m.tls)}
@@ -109,7 +128,7 @@ func (m *Mesh) secure(ctx context.Context, tcp net.Conn, side func(net.Conn, *tl
 	err = s.tls.Handshake()
 	raw.turn.leave()
 	if raw.turn = nil; !keep() || err != nil {
-		return nil, link.Peer{}, errors.Join(ctx.Err(), err)
+		return nil, link.Peer{}, errors.Join(context.Cause(ctx), err)
 	}
 	raw.endHandshake()
 	return s, m.peerOf(s.tls), nil

@@ -205,5 +205,7 @@ func (n *testNode) reaches(t testing.TB, to *testNode) {
 	if got := next(t, to.inbox); got.from.Machine != n.Self() || string(got.body) != "hello" {
 		t.Fatalf("got %q from %d", got.body, got.from.Machine)
 	}
-	eventually(t, "no handshake is left", func() bool { return len(n.accepts)+len(to.accepts)+n.Stats().Handshakes+to.Stats().Handshakes == 0 })
+	eventually(t, "no handshake is left", func() bool {
+		return n.accepts.count()+to.accepts.count()+n.Stats().Handshakes+to.Stats().Handshakes == 0
+	})
 }

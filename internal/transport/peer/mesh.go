@@ -50,7 +50,7 @@ type Mesh struct {
 	tasks sync.WaitGroup
 
 	alone          chan struct{} // closed once dials may begin
-	dials, accepts gate
+	dials, accepts *gate
 	// turn is held by the one handshake that may compute. A node that starts makes hundreds at once, and if
 	// all were runnable, each step of a search would wait for them all. A handshake writes too little to block.
 	turn    *turn
@@ -68,7 +68,7 @@ func New(cfg Config) (*Mesh, error) {
 func newMesh(cfg Config, wrap func(link.Port) link.Port) (_ *Mesh, err error) {
 	m := &Mesh{
 		cfg: cfg, began: time.Now(), alone: make(chan struct{}),
-		dials: newGate(), accepts: newGate(), turn: &turn{make(chan struct{}, 1), cfg.GiveWay}, readers: newReaders(),
+		dials: newGate(dialBudget), accepts: newGate(acceptBudget), turn: &turn{make(chan struct{}, 1), cfg.GiveWay}, readers: newReaders(),
 	}
 	if m.tls, err = newTLSConfig(cfg.Key, cfg.Chain.Current()); err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func newMesh(cfg Config, wrap func(link.Port) link.Port) (_ *Mesh, err error) {
 	if !local.IP.IsLoopback() {
 		m.dialer.TCP.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: link.KeepAlive, Interval: link.AckTimeout}
 	}
-	core := link.Config{Node: cfg.Node, Host: host{m}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	core := link.Config{Node: cfg.Node, Host: host{m}, AwaitGreetings: m.awaitGreetings, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	if m.port, err = openPort(local); err != nil {
 		cfg.Log.Warn("cannot open the peer port for UDP, so all messages take TCP", "cause", err)
 	} else if m.port != nil {

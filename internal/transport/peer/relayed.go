@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
 	"crypto/tls"
@@ -28,21 +29,21 @@ func (h host) Secure(c *link.Circuit, d *link.Dial) {
 }
 
 func (m *Mesh) secureCircuit(c *link.Circuit, d *link.Dial) error {
-	side, gate, secured := tls.Server, m.accepts, m.Accept
+	side, secured := tls.Server, m.Accept
 	if d != nil {
-		side, gate, secured = tls.Client, m.dials, d.Secured
+		side, secured = tls.Client, d.Secured
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, link.HandshakeTimeout)
+	ctx, cancel := m.handshakeContext(m.ctx)
 	defer cancel()
-	leave, ok := gate.enter(ctx)
+	leave, ok := m.accepts.enter(ctx) // also as the caller, since the other end is waiting already
 	if !ok {
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 	defer leave()
 	s := &relayedStream{Circuit: c, mesh: m, raw: newCircuitConn(c)}
 	s.tls = side(s.raw, m.tls)
 	if err := s.tls.HandshakeContext(ctx); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	peer := m.peerOf(s.tls)
 	peer.Circuit = c

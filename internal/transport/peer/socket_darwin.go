@@ -30,5 +30,5 @@ func kernelRoundTrip(fd uintptr) (usual, longest time.Duration) {
 	return time.Duration(info.Srtt) * time.Millisecond, time.Duration(info.Srtt+4*info.Rttvar) * time.Millisecond
 }
 
-// kernelArrivals is never called, since dial.ReadNow gives no timestamps.
+// kernelArrivals has no counterpart on macOS.
 func kernelArrivals(uintptr) (early uint32, quiet time.Duration) { return 0, 0 }
