@@ -40,6 +40,7 @@ We took it that `net/http` would drop a connection whose reply had failed. But a
 ## What remains
 
 - The timer waits for the collector and for a core, as any goroutine does.
+- Under TLS the reply takes the connection before the warden is told, so one that stands still holds some replies for 2 s.
 - A refusal is no answer. The slow steps are still slow.
 - A search that a node hands to its mirror counts no asks until it returns.
 - Its cost in rate has not been measured.
