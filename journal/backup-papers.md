@@ -14,4 +14,4 @@ The roster is in the clear, since a mirror has it and lacks the node's key. It i
 
 `restore` replaces no file, and adds none where the node has written: the operator may have removed one on purpose.
 
-**Cost.** Each backup stores the file `papers` anew, which is as large as the roster, the thesaurus and the places. `backup` now reads `node.key`. Release 0.6.0 restores such a backup's data, and passes over the rest.
+**Cost.** Each backup stores the file `papers` anew, which is as large as the roster, the thesaurus and the places. `backup` now reads `node.key`, and [goes on without the settings](bugs/papers-stopped-a-backup.md) if it cannot. Release 0.6.0 restores such a backup's data, and passes over the rest.

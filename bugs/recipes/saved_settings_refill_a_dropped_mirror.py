@@ -1,4 +1,4 @@
-"""A member ends the hosting of its mirror as the manual says: it drops it, a steward removes it, and it changes its tokens. The host has yet to move the folder away.
+"""A member ends the hosting of its mirror by dropping it, and changes its tokens. No steward has yet removed it, and the host has yet to move the folder away.
 The member's disk is lost, and it restores its latest backup with the settings that it saved once, and its current tokens and roster.
 The former host then gets the hidden records that were written since, and the new write token. CONTROL=1 saves the settings again after the drop."""
 from lib import *
@@ -22,7 +22,6 @@ def scene():
     open(node.dir + "/write.token", "w").write(NEW + "\n")
     node.token = NEW
     up([node])
-    steward("remove-mirror", "harbor", via=host)
     node.must_put(record("secret", "written after the drop", **{"tidewater:visibility": "own"}))
     run("backup", "--dir", node.dir, "--to", "backup")
     for name in ["write.token"] + ["tidewater.toml"] * CONTROL:

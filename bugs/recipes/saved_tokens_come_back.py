@@ -1,51 +1,37 @@
-"""A paired node revokes a reader's token and its write token, and then loses its machine. It is rebuilt from the files that were saved once,
-as the manual says. The revoked tokens work again, at the mirror too, though the archive's log has their successors' digests.
-CONTROL=1 saves the files again after the change."""
+"""A node with no mirror revokes a reader's token, is backed up, and then loses its machine. It is restored beside token files from before the change.
+The revoked token works again. CONTROL=1 saves the files after the change."""
 from lib import *
 
-SAVED = ["node.key", "write.token", "reader.tokens", "tidewater.toml", "roster.pem"]
-ANA, BEN, NEW = "ana-0123456789abcdef", "ben-0123456789abcdef", "new-0123456789abcdef"
+ANA, BEN = "ana-0123456789abcdef", "ben-0123456789abcdef"
 
 
-def copy(source, target):
-    os.makedirs(target, exist_ok=True)
-    for name in SAVED:
-        shutil.copy(os.path.join(source, name), target)
+def save(node):
+    os.makedirs("saved", exist_ok=True)
+    for name in "node.key", "write.token", "reader.tokens":
+        shutil.copy(os.path.join(node.dir, name), "saved")
 
 
 def scene():
-    node, *_ = nodes = alliance(4, mirrors=1)
-    mirror, leaked = node.mirror, node.token
-    open(node.dir + "/reader.tokens", "w").write(f"{ANA} # Ana\n{BEN} # Ben, who will leave\n")
-    for m in [mirror, *nodes]:
-        m.start()
-    need(not any(m.settles(60) for m in [mirror, *nodes]), "not ready")
-    need(until(lambda: "in step" in node.log(), 60), "no pair")
-    copy(node.dir, "saved")
-
-    open(node.dir + "/reader.tokens", "w").write(f"{ANA} # Ana\n")
-    open(node.dir + "/write.token", "w").write(NEW + "\n")
+    node, *_ = nodes = alliance(3)
+    open(node.dir + "/reader.tokens", "w").write(f"{ANA}\n{BEN}\n")
+    up(nodes)
+    save(node)
+    open(node.dir + "/reader.tokens", "w").write(f"{ANA}\n")
     node.process.send_signal(signal.SIGHUP)
-    node.token = NEW
-    need(until(lambda: "stored the change of tokens" in node.log(), 30), "the change was not logged")
-    node.must_put(record("secret", **{"tidewater:visibility": "own"}), record("kept"))
-    need(until(lambda: [m.get("secret", t)[0] == 200 for m in (node, mirror) for t in (ANA, BEN)] == [True, False] * 2, 20), "Ben's token was not revoked")
+    node.must_put(record("secret", **{"tidewater:visibility": "own"}))
+    need(until(lambda: [node.get("secret", t)[0] == 200 for t in (ANA, BEN)] == [True, False], 20), "Ben's token was not revoked")
     if CONTROL:
-        copy(node.dir, "saved")
+        save(node)
+    run("backup", "--dir", node.dir, "--to", "backup")
 
-    node.kill()
-    shutil.rmtree(node.dir)
-    copy("saved", node.dir)
-    lines = len(node.log().splitlines())
-    why = node.start().settles(60)
-    if why and "token" in why:
+    shutil.rmtree(node.kill().dir)
+    shutil.copytree("saved", node.dir)
+    run("restore", "--dir", node.dir, "--from", "backup")
+    if "token" in (why := node.start().settles(60)):
         return False, "the node asks about its tokens: " + why
-    need(not why and until(lambda: node.get("secret", ANA)[0] == 200, 30), "the node was not rebuilt: " + why)
-    until(lambda: mirror.get("secret", BEN)[0] == 200, 10)
-    reads = [m.get("secret", BEN)[0] for m in (node, mirror)]
-    deleted = http("DELETE", f"{mirror.url}/collections/{node.archive}/items/kept", token=leaked, timeout=40)[0]
-    say("the log on tokens:", [line for line in node.log().splitlines()[lines:] if "token" in line])
-    return 200 in reads or deleted == 204, "Ben's revoked token gets %d for a hidden record at the node, and %d at the mirror; a delete by the revoked write token gets %d" % (*reads, deleted)
+    need(not why and until(lambda: node.get("secret", ANA)[0] == 200, 30), "the node was not restored: " + why)
+    status = node.get("secret", BEN)[0]
+    return status == 200, "Ben's revoked token gets %d for a hidden record" % status
 
 
 main(scene)

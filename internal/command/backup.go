@@ -79,8 +79,8 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		word = backup.Word{Given: s.inStep, LastWrite: s.confirmed}
 	}
 	papers, err := papersOf(f)
-	if err != nil {
-		return err
+	if err != nil { // the records matter more
+		fmt.Fprintf(out, "The backup will lack the settings, so save those yourself: %v\n", err)
 	}
 	host, hangUp := callerFor(dir)
 	defer hangUp()

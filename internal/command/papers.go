@@ -28,6 +28,7 @@ import (
 // A backup holds the papers of a node's folder: all that the node needs to start, but for its keys and tokens.
 
 // papersOf must come before the data is copied, so that no note of what was forwarded is ahead of that.
+// After an error they have the roster alone.
 func papersOf(f *folder) (p backup.Papers, _ error) {
 	home := vfs.OS(f.dir)
 	if p.Roster, _ = vfs.ReadFile(home, config.RosterFile); p.Roster != nil { // the records matter more than a roster that cannot be read
@@ -39,9 +40,7 @@ func papersOf(f *folder) (p backup.Papers, _ error) {
 		return p, nil
 	}
 	key, err := config.ReadKey(config.KeyPath(f.dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return p, nil
-	} else if err != nil {
+	if err != nil {
 		return p, err
 	}
 	var s config.Settings
@@ -102,7 +101,7 @@ func (o *restoreOptions) restorePapers(ctx context.Context, out io.Writer) error
 	switch {
 	case bare && files[config.SettingsFile] == nil:
 		return fmt.Errorf("nothing was changed: %s has no %s, and the backup cannot give one, since %w", o.dir, config.SettingsFile,
-			cmp.Or(err, errors.New("it was made at a mirror or by an earlier release")))
+			cmp.Or(err, errors.New("it was made at a mirror, without them, or by an earlier release")))
 	case errors.Is(err, backup.ErrOtherKey), !bare && label.Archive != archive: // a new key takes only the data
 		return nil
 	case err != nil:
@@ -111,7 +110,7 @@ func (o *restoreOptions) restorePapers(ctx context.Context, out io.Writer) error
 	if err := cmp.Or(witness.NoteRestore(home, label.Seq), mergeRoster(home, p.Roster), addAbsent(o.dir, files, out)); err != nil {
 		return err
 	}
-	return keepMirror(o.dir, files[config.SettingsFile], out)
+	return compareSettings(o.dir, files[config.SettingsFile], out)
 }
 
 // mergeRoster stores a backup's roster beside the folder's roster file, which may be older or newer.
@@ -153,8 +152,8 @@ func addAbsent(dir string, files map[string][]byte, out io.Writer) error {
 	return nil
 }
 
-// keepMirror is for settings that were saved apart from the backup. If they are from before the node had its mirror, it could not catch up.
-func keepMirror(dir string, saved []byte, out io.Writer) error {
+// compareSettings is for settings that were saved apart from the backup. If only the backup's name a mirror, either may be the older.
+func compareSettings(dir string, saved []byte, out io.Writer) error {
 	own, err := os.ReadFile(filepath.Join(dir, config.SettingsFile))
 	if err != nil || saved == nil || bytes.Equal(own, saved) {
 		return err
@@ -164,9 +163,8 @@ func keepMirror(dir string, saved []byte, out io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(out, "Kept this folder's %s, which differs from the backup's. To take that one, move it away and restore again.\n", config.SettingsFile)
-	if now.Mirror != "" || then.Mirror == "" {
-		return nil
+	if now.Mirror == "" && then.Mirror != "" {
+		fmt.Fprintf(out, "It names no mirror. Unless the backup's has been dropped since, set these before you start the node:\nmirror = %q\nmirror_key = %q\n", then.Mirror, then.MirrorKey)
 	}
-	fmt.Fprintln(out, "It named no mirror, and now names the backup's.")
-	return config.SetMirror(dir, then.Mirror, then.MirrorKey)
+	return nil
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewater/internal/local/cluster"
@@ -40,11 +41,29 @@ func TestABackupGivesANewFolderItsPapers(t *testing.T) {
 	bare, stale := folderWith(t, dir, config.KeyFile), folderWith(t, dir, config.KeyFile, config.RosterFile)
 	check(t, config.SaveSettings(stale, config.Settings{Archive: want.Archive, Listen: ":1", PeerListen: ":2", Pledge: want.Pledge}))
 	for folder, listen := range map[string]string{bare: want.Listen, stale: ":1"} {
-		clustertest.MustRun(t, "restore", "--dir", folder, "--from", vault)
-		if got, err := config.LoadSettings(folder); err != nil || got.MirrorKey != want.MirrorKey || got.Listen != listen || isAbsent(filepath.Join(folder, config.RosterFile)) {
+		said := clustertest.MustRun(t, "restore", "--dir", folder, "--from", vault)
+		got, err := config.LoadSettings(folder)
+		if err != nil || (got.MirrorKey == want.MirrorKey) != (folder == bare) || got.Listen != listen || isAbsent(filepath.Join(folder, config.RosterFile)) {
 			t.Errorf("the restored settings are %+v: %v", got, err)
+		}
+		if folder == stale && !strings.Contains(said, want.MirrorKey.String()) { // which may have been dropped since
+			t.Errorf("it does not name the backup's mirror: %s", said)
 		}
 	}
 	stranger := folderWith(t, newOutsider(t, want.Archive).dir, config.KeyFile)
 	wantFailure(t, exitFailure, "no backup that was made under", "restore", "--dir", stranger, "--from", vault)
+}
+
+func TestAKeyThatCannotBeReadStopsNoBackup(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	dir, vault := c.Folder(0), t.TempDir()
+	newLedger(t, c.Nodes[0]).write("r", 1)
+	c.Stop(0)
+	rebuilt := folderWith(t, dir, config.KeyFile, config.RosterFile, config.SettingsFile)
+	check(t, os.WriteFile(config.KeyPath(dir), []byte("damaged"), 0o600))
+	if said := clustertest.MustRun(t, "backup", "--dir", dir, "--into", vault); !strings.Contains(said, "lack the settings") {
+		t.Errorf("it says %q", said)
+	}
+	clustertest.MustRun(t, "restore", "--dir", rebuilt, "--from", vault)
 }

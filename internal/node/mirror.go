@@ -74,7 +74,7 @@ func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend fun
 	}
 	m.archive, m.core.NoClients = m.core, cfg.Clients() == ""
 	m.partner = newPartner(mirror.Keys{Own: cfg.Key, Other: cfg.NodeKey.Key()}, &m.core.Follower.Port, &m.core.Errands, m.hearNode)
-	m.core.Errands.Handle(mirror.ShareTokens, m.receiveTokens)
+	m.core.Errands.Handle(mirror.ShareTokens, m.onTokens)
 	m.metrics.RegisterMetricsWriter(m.writeMetrics)
 	if m.line, err = cpu.NewLine(); err != nil {
 		return nil, err

@@ -146,7 +146,10 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Discard())
 	}
-	if n.line, err = cpu.NewLine(); err != nil {
+	if err = n.checkTokens(); err == nil {
+		n.line, err = cpu.NewLine()
+	}
+	if err != nil {
 		return nil, errors.Join(err, n.member.Close(), n.mesh.Discard())
 	}
 	n.member.Register.SpaceRounds(func(now time.Duration) time.Duration { return n.strain.Of(now, strainedRoundGap) })

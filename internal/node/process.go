@@ -50,6 +50,9 @@ func (p *Process) Problem() error { return p.core.Problem() }
 
 // Start returns the node once it is open, or nil and how the process ends. That is a clean stop if ctx ends first.
 func (p *Process) Start(ctx context.Context) (*Node, error) {
+	if err := checkMirror(p.dir, p.cfg); err != nil {
+		return nil, err
+	}
 	defer config.NoteOpening(p.dir)()
 	for ctx.Err() == nil && p.core.Phase() < core.Running {
 		p.runPhase(ctx)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -92,7 +93,8 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
 	if err != nil || len(ops) == 0 || !n.tokensUnshared.Load() || !n.mirrorIsAway() {
 		return ack, err
 	}
-	if digests := digestsOf(n.cfg.Current()); n.Pairing() != nil && n.member.Store.Tokens() != digests {
+	logged, _ := splitLogged(n.member.Store.Tokens())
+	if digests := digestsOf(n.cfg.Current()); n.Pairing() != nil && logged != digests && n.checkTokens() == nil {
 		n.writeTokens(ctx, digests)
 	}
 	return ack, nil
@@ -100,7 +102,8 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
 
 // writeTokens reports whether the log took the digests.
 func (n *Node) writeTokens(ctx context.Context, digests string) bool {
-	_, err := n.host.Write(ctx, []store.Op{store.TokensOp(digests)})
+	first, _ := vfs.ReadFile(vfs.OS(n.cfg.Dir), firstTokensFile) // a new folder has none
+	_, err := n.host.Write(ctx, []store.Op{store.TokensOp(withRevoked(cmp.Or(n.member.Store.Tokens(), string(first)), digests))})
 	if err == nil {
 		n.log.Info("the witnesses have stored the change of tokens")
 	} else if ctx.Err() == nil {
@@ -121,12 +124,19 @@ func (n *Node) logTokens(ctx context.Context) {
 		if now := n.cfg.Current(); now != tokens {
 			tokens, digests = now, digestsOf(now)
 		}
-		if unshared.Load() && tokens == &n.cfg.Credentials && n.mirrorTook.Load() == tokens {
-			if unshared.Store(false); vfs.WriteFile(home, firstTokensFile, []byte(digests)) == nil { // after any error, the log gets them
-				first = []byte(digests)
+		pair := n.Pairing() // before the log, which is current once the node leads
+		if unshared.Load() && tokens == &n.cfg.Credentials {
+			if err := n.checkTokens(); err != nil {
+				n.stop(err)
+				return
+			}
+			if n.mirrorTook.Load() == tokens && (pair == nil || pair.State == register.Leading) {
+				if unshared.Store(false); vfs.WriteFile(home, firstTokensFile, []byte(digests)) == nil { // after any error, the log gets them
+					first = []byte(digests)
+				}
 			}
 		}
-		logged, pair := n.member.Store.Tokens(), n.Pairing()
+		logged, _ := splitLogged(n.member.Store.Tokens())
 		if logged == digests || logged == "" && digests == string(first) || pair == nil || pair.State != register.Leading {
 			continue
 		}
@@ -143,6 +153,8 @@ func (n *Node) logTokens(ctx context.Context) {
 type tokenNews struct {
 	link  atomic.Uint64             // on which the node last sent them
 	heard atomic.Pointer[time.Time] // when a change would last have been known
+	// logged is what the log had when the node last sent them.
+	logged atomic.Pointer[string]
 
 	// taking is held while tokens are stored, since the reader of a link that was replaced may still be at work.
 	taking sync.Mutex
@@ -152,6 +164,14 @@ type tokenNews struct {
 func (t *tokenNews) fresh() bool {
 	heard := t.heard.Load()
 	return heard != nil && time.Since(*heard) < tokenLease
+}
+
+// onTokens notes what the log has before it takes the node's tokens; see Revoked.
+func (m *Mirror) onTokens(body []byte, reply func([]byte, error)) {
+	if records := m.core.Store(); records != nil {
+		m.tokens.logged.Store(new(records.Tokens()))
+	}
+	m.receiveTokens(body, reply)
 }
 
 func (m *Mirror) receiveTokens(body []byte, reply func([]byte, error)) {
@@ -217,12 +237,18 @@ func (m *Mirror) ConfirmTokens(ctx context.Context) error {
 // Revoked reports whether the log says that a token which the mirror has no longer has that role at the node.
 func (m *Mirror) Revoked(token string) bool {
 	records := m.core.Store()
-	if records == nil || m.nodeSharesTokens() && m.tokens.fresh() {
+	if records == nil {
 		return false
 	}
-	logged, lists := records.Tokens(), strings.Contains
+	now := records.Tokens()
+	logged, _ := splitLogged(now)
+	role, lists := asReader, strings.Contains
 	if token == m.clients.Current().WriteToken {
-		lists = strings.HasPrefix
+		role, lists = asWriter, strings.HasPrefix
+	}
+	if m.nodeSharesTokens() && m.tokens.fresh() { // a rebuilt node may send its tokens before it has read the log
+		then := m.tokens.logged.Load()
+		return then != nil && hasRevoked(*then, role, token) && hasRevoked(now, role, token) && m.Pairing() != nil
 	}
 	return logged != "" && !lists(logged, digestOf(token))
 }

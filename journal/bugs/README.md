@@ -470,6 +470,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A restore that just fitted left a node that could not start](restore-left-no-reserve.md)
 - [An old snapshot still pushed out later backups](snapshot-of-another-past.md)
 - [A backup of a replaced machine pushed out the good one](backup-of-a-replaced-machine.md)
+- [A key that could not be read stopped every backup](papers-stopped-a-backup.md)
+- [A rebuilt node brought back revoked tokens and a removed mirror](a-rebuilt-node-undid-revocations.md)
 - [Witnesses undid the way back to a backup](witnesses-undid-a-restore.md)
 
 ## Followed sources, forwards and `/changes`

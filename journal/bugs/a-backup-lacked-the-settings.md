@@ -6,7 +6,7 @@
 
 **Cause.** The manual had the operator save six files once. They change, and the list was short.
 
-**Fix.** [A backup holds them](../backup-papers.md). Settings that name no mirror get the backup's, in a new folder. If only the roster has a mirror, the node's message gives the `mirror use` command.
+**Fix.** [A backup holds them](../backup-papers.md). If a new folder's settings name no mirror, `restore` prints the backup's: [to set it was unsafe](a-rebuilt-node-undid-revocations.md). If only the roster has a mirror, the node's message gives the `mirror use` command.
 
 **Cost.** See that entry.
 
