@@ -16,7 +16,7 @@ FAULTS = [
     Fault("Bytes count as delivered once the kernel has them", "node/port/delivery/flights.go", "written-int64(state.Queued)", "written", SOCKET),
     Fault("A follow ends without waiting for the client", "node/port/delivery/flights.go", "w.await(end, due, nil); delivered != nil", "_, _ = end, due; delivered != nil", SOCKET),
     Fault("A delete does not wait for a listing's client", "node/permit/local.go", "o.far.Await(o.forgotten)", "", (REAL,)),
-    Fault("A remote client's search does not linger", "node/permit/lease.go", "req.Linger = l.far != nil", "", (REAL,)),
+    Fault("A remote client's search does not linger", "node/permit/lease.go", "req.Linger = l.far != nil || ", "req.Linger = ", (REAL,)),
     Fault("A search is released when its hold expires", "node/permit/lease.go", "l.far.Await(nil)", "", (Tests("node/permit"), REAL)),
     Fault("A remote client's search outlasts an owner's restart", "node/permit/lease.go", "min(req.Deadline, longestFarSearch)", "req.Deadline + 0", (Tests("node/permit"),)),
     Fault("A delete does not wait for lingering records", "search/answer/handouts.go", "until = max(until, h.inherited, h.wholeHold)", "until = max(h.inherited, h.wholeHold)", OWNER),

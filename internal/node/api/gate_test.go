@@ -149,21 +149,26 @@ func replyWith(t *testing.T, stored, method string, p probe, lapsed bool) string
 // counting is a node whose one table is larger than a slow client's room.
 type counting struct {
 	*fakeNode
-	keys atomic.Int64
+	keys, newer atomic.Int64 // it has so many buckets of one record, and so many larger ones
 }
 
 func (n *counting) Search(ctx context.Context, req planner.Request) planner.Result {
-	result, counts := n.fakeNode.Search(ctx, req), map[bucket.Key]int64{}
+	result, wanted := n.fakeNode.Search(ctx, req), req.Page.Groupings[0]
+	wanted.Limit = bucket.MaxBuckets
+	counter := bucket.Counter{Grouping: &wanted}
 	for i := range n.keys.Load() {
-		counts[bucket.Key{Text: fmt.Sprintf("%0250d", i)}] = 1
+		counter.Add(bucket.Key{Text: fmt.Sprintf("%0250d", i)}, 1)
 	}
-	result.Counts.Tables = []bucket.Table{bucket.TableOf(counts, bucket.MaxBuckets)}
+	for i := range n.newer.Load() {
+		counter.Add(bucket.Key{Text: fmt.Sprint("newer", i)}, 2)
+	}
+	result.Counts.Tables = []bucket.Table{counter.Table()}
 	return result
 }
 
 func TestSlowCountsAreCutOffOnlyIfABucketHasLostARecord(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []int64{0, 1} {
+	for _, c := range []struct{ lost, newer int64 }{{0, 0}, {1, 0}, {0, 3}, {1, 3}} {
 		f := start(t)
 		f.call(200, bulk, feature(0))
 		n := &counting{fakeNode: f.fakeNode}
@@ -171,9 +176,10 @@ func TestSlowCountsAreCutOffOnlyIfABucketHasLostARecord(t *testing.T) {
 		f.pause(Handler(f.cfg, n, slog.New(slog.DiscardHandler)))()
 		rest := f.slowly("GET "+byTitle+"&deadline_ms=3000", "")
 		time.Sleep(slowDeadline + permit.LeaveWithin)
-		n.keys.Add(-lost)
-		if text, err := rest(); (err != nil) != (lost > 0) {
-			t.Errorf("with %d lost came %d bytes, and %v", lost, len(text), err)
+		n.keys.Add(-c.lost)
+		n.newer.Add(c.newer)
+		if text, err := rest(); (err != nil) != (c.lost > 0) {
+			t.Errorf("with %+v came %d bytes, and %v", c, len(text), err)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/bug"
 	"tidewater/internal/base/memory"
+	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/port"
@@ -242,13 +243,19 @@ func (l *Lease) recount(expires time.Time) (err error) {
 	}
 	req.Deadline, req.Waited, req.Memory = l.deadline, 0, l.budget.Open()
 	defer req.Memory.Release()
-	switch result := l.search(context.Background(), req, expires); {
-	case result.Coverage.Status == coverage.Refused:
-		return errUnconfirmed
-	case result.Counts.Covers(&l.made.counts):
-		return nil
-	case len(result.Coverage.Missing) > l.made.missing:
-		return errUnconfirmed
+	short := l.made.counts.Tables
+	for range 2 {
+		result := l.search(context.Background(), req, expires)
+		if result.Coverage.Status == coverage.Refused {
+			return errUnconfirmed
+		}
+		if short = result.Counts.ShortOf(short); short == nil {
+			return nil
+		}
+		if len(result.Coverage.Missing) > l.made.missing {
+			return errUnconfirmed
+		}
+		req.Page.Groupings = bucket.Fix(req.Page.Groupings, short) // others may only have overtaken them, so they are asked for by key
 	}
 	return delivery.ErrWithdrawn
 }

@@ -68,7 +68,7 @@ func newCounter(now time.Duration, j *job, q *queue) *counter {
 	taken := q.take(noFloor, q.left(), anyProspect)
 	groupings := slices.Clone(j.Page.Groupings)
 	for i := range groupings {
-		groupings[i].Limit = min(max(firstBuckets/max(len(taken), 1), leastBuckets), groupings[i].Kind.Most())
+		groupings[i].Limit = min(max(firstBuckets/max(len(taken), 1), leastBuckets, len(groupings[i].Keys)), groupings[i].Kind.Most())
 		c.sums = append(c.sums, map[bucket.Key]int64{})
 	}
 	c.first, c.members = c.question(groupings), make([]countExchange, len(taken))
@@ -277,19 +277,21 @@ func (c *Counts) AddArchive(archive string, count int64, groupings []bucket.Grou
 	}
 }
 
-// Covers reports whether each bucket of some earlier counts has at least as many matches in these.
-func (c *Counts) Covers(earlier *Counts) bool {
-	if len(c.Tables) != len(earlier.Tables) {
-		return false
+// ShortOf returns those buckets of some earlier tables that have fewer matches in these counts, or nil if there is none.
+func (c *Counts) ShortOf(earlier []bucket.Table) []bucket.Table {
+	if len(c.Tables) != len(earlier) {
+		return earlier
 	}
+	short := make([]bucket.Table, len(earlier))
 	for i, t := range c.Tables {
 		counts := make(map[bucket.Key]int64, len(t.Buckets))
 		for _, b := range t.Buckets {
 			counts[b.Key] = b.Count
 		}
-		if slices.ContainsFunc(earlier.Tables[i].Buckets, func(b bucket.Bucket) bool { return counts[b.Key] < b.Count }) {
-			return false
-		}
+		short[i].Buckets = slices.DeleteFunc(slices.Clone(earlier[i].Buckets), func(b bucket.Bucket) bool { return counts[b.Key] >= b.Count })
 	}
-	return true
+	if !slices.ContainsFunc(short, func(t bucket.Table) bool { return len(t.Buckets) > 0 }) {
+		return nil
+	}
+	return short
 }

@@ -115,3 +115,23 @@ func TestBucketsAreChargedToTheSearchsMemory(t *testing.T) {
 	req.Memory = memory.NewBudget(60 << 10).Open()
 	wantMissing(t, w.aggregate(req), coverage.Partial, "a0003 budget", "a0004 budget")
 }
+
+// Among so many members a first ask has room for fewer buckets than these.
+func TestAllBucketsThatAreAskedForByKeyAreCounted(t *testing.T) {
+	w := newWorld(t, 2+firstBuckets/bucket.MaxTags, 1)
+	for m, o := range w.owners {
+		for i := range 1 + bucket.MaxTags*one(m == 0) {
+			w.add(m, fmt.Sprint(i), 1, "dune")
+			o.records[i].Tags = []string{record.KeywordTerm(fmt.Sprint(i))}
+		}
+	}
+	w.publish()
+	req := w.request("dune", 0)
+	req.Aggregate, req.Page.Groupings = true, []bucket.Grouping{{Kind: bucket.Keyword, Limit: bucket.MaxTags}}
+	first := w.aggregate(req).Counts.Tables
+	req.Page.Groupings = bucket.Fix(req.Page.Groupings, first)
+	again := w.aggregate(req)
+	if wantMissing(t, again, coverage.Complete); again.Counts.ShortOf(first) != nil {
+		t.Error("some buckets are lacking")
+	}
+}
