@@ -71,7 +71,7 @@ func (w *Write) owed() error {
 	switch d := w.member.debt(w.at.cfg.Clock()); {
 	case d == witness.Debt{} || !d.Foreign && !w.member.hasDeleted.Load():
 		return nil
-	case d.Left > 0:
+	case !d.Unheard:
 		return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged in %v. %s", ErrOwed, d.Left.Round(time.Second), remedy)
 	}
 	return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged once the witnesses that it had at its vouch or accept-loss are back. %s", ErrOwed, remedy)
@@ -89,7 +89,9 @@ func (m *Member) Local() (l schema.Local) {
 	}
 	// The remedy for a debt is a vouch, which at a node that is not confirmed would also pass an old disk.
 	if d := m.debt(now); m.Reads() == nil {
-		l.OwesDeletes, l.OwedSeconds = d != witness.Debt{}, int64((d.Left+time.Second-1)/time.Second)
+		if l.OwesDeletes = d != (witness.Debt{}); !d.Unheard {
+			l.OwedSeconds = int64((d.Left + time.Second - 1) / time.Second)
+		}
 	}
 	return l
 }

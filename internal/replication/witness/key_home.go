@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 //
 // Each claim states its process's home lease and its debt. A claim replaces only one that its process has seen, so whoever
 // hears a read quorum learns of every debt, whatever its folder has forgotten. experiments/homelease has the model.
-
-// replaced stands for witnesses that the node no longer has.
-const replaced = math.MaxUint64
 
 // noteDebtEvery is how much of its payment a process can forget in a crash.
 const noteDebtEvery = time.Minute
@@ -33,7 +29,7 @@ type HomeLease struct {
 	// last is the last process that could take a home lease in this folder, unless it stopped cleanly.
 	last claimant
 	// unheard is what an earlier process may be owed, if the operator has vouched and too few witnesses have said since. Among names
-	// those witnesses, or is replaced. One that is never heard may go on confirming that process, so only the operator can end it then.
+	// those witnesses. One that is not heard may go on confirming that process, so nothing is paid meanwhile.
 	unheard time.Duration
 	among   uint64
 	// The claims up to settled, but for that of crashed, are accounted for in the folder. Met has the debts of the others that are.
@@ -216,13 +212,12 @@ func (h *HomeLease) passBlind(now clock.Instant, witnessesKnow bool, among uint6
 }
 
 // pay follows the witnesses, who are named by among. ShutOut says that so many hold this process's claim that no other gets a lease.
-// Heard says that this is so even if those who were removed unheard still give leases.
+// Heard says that this is so among those of the operator's word too, even if any that were removed unheard still give leases.
 func (h *HomeLease) pay(now clock.Instant, among uint64, shutOut, heard bool) {
-	if h.unheard > 0 && among != h.among && h.among != replaced {
+	if h.unheard > 0 && among != h.among {
 		h.owe(now, h.unheard) // which the claim carries to the new witnesses, and so to any successor
-		h.among = replaced
 	}
-	if heard && among == h.among {
+	if heard {
 		h.unheard = 0
 	}
 	if shutOut {
@@ -231,7 +226,7 @@ func (h *HomeLease) pay(now clock.Instant, among uint64, shutOut, heard bool) {
 	switch left := h.left(now); {
 	case left == 0:
 		h.owed, h.paidTo = 0, 0
-	case h.paidTo == 0 && shutOut, h.paidTo != 0 && now.Mono >= h.paidTo+noteDebtEvery:
+	case h.paidTo == 0 && shutOut && h.unheard == 0, h.paidTo != 0 && now.Mono >= h.paidTo+noteDebtEvery:
 		h.owed, h.paidTo = left, max(now.Mono, 1)
 	}
 }

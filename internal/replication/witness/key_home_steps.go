@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/replication/rules"
 )
 
@@ -22,7 +23,7 @@ func (w *Witness) stepHomeLease(now clock.Instant) {
 	}
 	if h.owed > 0 || h.unheard > 0 || h.unproven || h.damaged {
 		shutOut := w.phase == checked && w.panel.shutsOut()
-		h.pay(now, w.pledges.witnessesName(), shutOut, shutOut && w.heardClaimQuorum())
+		h.pay(now, w.pledges.witnessesName(), shutOut, shutOut && h.unheard > 0 && w.heardClaimQuorum(w.pledges.witnessesNamed(h.among)))
 	}
 	if h.left(now) > h.carried {
 		w.signClaim(now, w.claim)
@@ -45,9 +46,8 @@ func (w *Witness) stepHomeLease(now clock.Instant) {
 	}
 }
 
-// heardClaimQuorum is panel.shutsOut with no allowance for witnesses that were removed before they held the claim.
-func (w *Witness) heardClaimQuorum() bool {
-	witnesses := w.pledges.own().Witnesses
+// heardClaimQuorum is panel.shutsOut among some witnesses, with no allowance for those that were removed before they held the claim.
+func (w *Witness) heardClaimQuorum(witnesses []wire.NodeID) bool {
 	holders, _ := w.panel.tally(witnesses, func(c *contact) bool { return c.claimed })
 	return holders+w.panel.departed(witnesses) >= rules.ClaimQuorum(len(witnesses))
 }

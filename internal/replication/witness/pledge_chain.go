@@ -69,12 +69,31 @@ func (pc *pledgeChain) witnessing() (sets [][]wire.NodeID) {
 }
 
 // witnessesName stands for the committed set of witnesses, since the last reset.
-func (pc *pledgeChain) witnessesName() (name uint64) {
+func (pc *pledgeChain) witnessesName() uint64 { return pc.nameOf(pc.own().Witnesses) }
+
+func (pc *pledgeChain) nameOf(witnesses []wire.NodeID) (name uint64) {
 	name = pc.member.self().WitnessReset
-	for _, id := range pc.own().Witnesses {
+	for _, id := range witnesses {
 		name = name*0x9e3779b97f4a7c15 + uint64(id) + 1
 	}
 	return name
+}
+
+// witnessesNamed returns the set for which an earlier witnessesName stood, if all of those are witnesses now, and otherwise none.
+func (pc *pledgeChain) witnessesNamed(name uint64) (set []wire.NodeID) {
+	all := pc.own().Witnesses
+	for chosen := range 1 << len(all) {
+		set = set[:0]
+		for i, id := range all {
+			if chosen>>i&1 == 1 {
+				set = append(set, id)
+			}
+		}
+		if pc.nameOf(set) == name {
+			return set
+		}
+	}
+	return nil
 }
 
 // begin starts a new chain, whose first pledge allows anything and follows from the roster alone.

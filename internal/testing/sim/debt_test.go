@@ -105,6 +105,25 @@ func TestAVouchOwesUntilTheOperatorsWordIfAnUnheardWitnessIsRemoved(t *testing.T
 	o.wantDelete(nil)
 }
 
+// Until that witness is heard it may confirm an original, so the time before counts for nothing.
+func TestAVouchIsRunOffOnceItsUnheardWitnessIsBackThoughAnotherWasAdded(t *testing.T) {
+	o := newOffice(t, 3, true)
+	o.Nodes[2].Stop()
+	o.Crash()
+	o.Start()
+	o.vouch((*Node).Vouch)
+	o.Admit(o.Nodes[1]).Start()
+	if o.Advance(2 * homeLease); len(o.process.witnesses()) != 3 {
+		t.Fatal("its witnesses are", o.process.witnesses())
+	}
+	o.wantDelete(core.ErrOwed)
+	o.Nodes[2].Start()
+	o.Advance(homeLease / 2)
+	o.wantDelete(core.ErrOwed)
+	o.Advance(homeLease)
+	o.wantDelete(nil)
+}
+
 func TestNoRecordLeavesTheStoreOnceBothLeasesHaveEnded(t *testing.T) {
 	o := newOffice(t, 3, true)
 	if o.dropLine(); o.process.Shows() != nil {
