@@ -8,8 +8,10 @@
 
 **Fix.** The buckets that seem short are asked for once more, by key. Taking a bucket that is left out of a full table for a kept one would have let a deleted title leave.
 
-**What remains.** A delete and an insert in one bucket cancel out. The reply then goes on, with stats that may rest on the deleted record.
+A delete and an insert in one bucket also cancelled out, so a deleted record's number left as that bucket's `max` (review-saved-3). A bucket is now short too if it no longer reaches its `min` or `max`.
+
+**What remains.** Beside such an insert, a sum, a mean or the stats of one archive may still rest on the deleted record.
 
 **Cost.** One more count of a few buckets, for a slow reply whose table has changed.
 
-**Test.** `api.TestSlowCountsAreCutOffOnlyIfABucketHasLostARecord` and `planner.TestAllBucketsThatAreAskedForByKeyAreCounted`.
+**Test.** `api.TestSlowCountsAreCutOffOnlyIfABucketHasLostARecord`, `planner.TestAllBucketsThatAreAskedForByKeyAreCounted` and `TestABucketIsShortIfAnotherRecordStandsInForItsLeastOrGreatestNumber`.

@@ -277,20 +277,23 @@ func (c *Counts) AddArchive(archive string, count int64, groupings []bucket.Grou
 	}
 }
 
-// ShortOf returns those buckets of some earlier tables that have fewer matches in these counts, or nil if there is none.
+// ShortOf returns those buckets of some earlier tables that have fewer matches in these counts, or no longer reach their least or
+// greatest number. It is nil if there is none.
 func (c *Counts) ShortOf(earlier []bucket.Table) []bucket.Table {
 	if len(c.Tables) != len(earlier) {
 		return earlier
 	}
-	short := make([]bucket.Table, len(earlier))
+	short, found := make([]bucket.Table, len(earlier)), false
 	for i, t := range c.Tables {
-		counts := make(map[bucket.Key]int64, len(t.Buckets))
-		for _, b := range t.Buckets {
-			counts[b.Key] = b.Count
+		for _, b := range earlier[i].Buckets {
+			at, listed := slices.BinarySearchFunc(t.Buckets, b, bucket.ByKey)
+			was, is := earlier[i].StatsFor(b.Key), t.StatsFor(b.Key)
+			if !listed || t.Buckets[at].Count < b.Count || was.Count > 0 && (is.Count < was.Count || is.Min > was.Min || is.Max < was.Max) {
+				short[i].Buckets, short[i].Stats, found = append(short[i].Buckets, b), append(short[i].Stats, was), true
+			}
 		}
-		short[i].Buckets = slices.DeleteFunc(slices.Clone(earlier[i].Buckets), func(b bucket.Bucket) bool { return counts[b.Key] >= b.Count })
 	}
-	if !slices.ContainsFunc(short, func(t bucket.Table) bool { return len(t.Buckets) > 0 }) {
+	if !found {
 		return nil
 	}
 	return short

@@ -135,3 +135,15 @@ func TestAllBucketsThatAreAskedForByKeyAreCounted(t *testing.T) {
 		t.Error("some buckets are lacking")
 	}
 }
+
+func TestABucketIsShortIfAnotherRecordStandsInForItsLeastOrGreatestNumber(t *testing.T) {
+	table := func(s bucket.Stats) []bucket.Table {
+		return []bucket.Table{{Buckets: []bucket.Bucket{{Count: 2}}, Stats: []bucket.Stats{s}}}
+	}
+	earlier := bucket.Stats{Count: 2, Min: 1, Max: 5}
+	for now, want := range map[bucket.Stats]bool{earlier: false, {Count: 2, Min: 0, Max: 6}: false, {Count: 2, Min: 2, Max: 5}: true, {Count: 2, Min: 1, Max: 4}: true, {}: true} {
+		if got := (&Counts{Tables: table(now)}).ShortOf(table(earlier)); (got != nil) != want {
+			t.Errorf("with %+v, these are short: %v", now, got)
+		}
+	}
+}
