@@ -924,3 +924,5 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [`publish --new-rows` failed at a node that was cut off, and took effect](publish-new-rows-was-not-queued.md)
 - [Members that started together on a busy machine never got linked](joint-start-jammed.md)
 - [An untuned `cluster up` waited for minutes after all nodes were ready](untuned-cluster-up-waited.md)
+- [Slow counts were cut off by new records](slow-counts-were-cut-off-by-new-records.md)
+- [A newcomer made a debt endless](newcomer-made-a-debt-endless.md)
