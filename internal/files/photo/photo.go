@@ -62,12 +62,13 @@ func IsJPEG(name string) bool {
 
 // systemFolders are where Windows and file servers keep deleted files, old versions and previews.
 var systemFolders = []string{
-	"$RECYCLE.BIN", "RECYCLER", "System Volume Information", "#recycle", "#snapshot", "@eaDir", "@Recycle", "@Recently-Snapshot",
+	"$RECYCLE.BIN", "System Volume Information", "#recycle", "#snapshot", "@eaDir", "@Recycle", "@Recently-Snapshot",
 	"~snapshot", "~snapsht", "Network Trash Folder", "lost+found", "DfsrPrivate", "__MACOSX",
 }
 
 func isPassedOver(name string) bool {
 	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "@GMT-") || // as Samba names its shadow copies
+		name == "RECYCLER" || // the bin of older Windows. In any other case it is a plain word
 		slices.ContainsFunc(systemFolders, func(folder string) bool { return strings.EqualFold(name, folder) })
 }
 

@@ -212,8 +212,8 @@ func BenchmarkTwelveMegapixels(b *testing.B) {
 }
 
 func TestBinsAndSnapshotsArePassedOver(t *testing.T) {
-	files := map[string][]byte{"recycled bottles/a.jpg": nil}
-	for _, folder := range []string{"$RECYCLE.BIN/S-1-5-21", "$Recycle.Bin", "System Volume Information", "#recycle", "survey/#snapshot", "survey/@eaDir", "@GMT-2024.05.06-12.00.00", ".Trashes"} {
+	files := map[string][]byte{"Recycler/recycled bottles/a.jpg": nil}
+	for _, folder := range []string{"$RECYCLE.BIN/S-1-5-21", "$Recycle.Bin", "old disk/RECYCLER", "System Volume Information", "#recycle", "survey/#snapshot", "survey/@eaDir", "@GMT-2024.05.06-12.00.00", ".Trashes"} {
 		files[folder+"/b.jpg"] = nil
 	}
 	if lines, _ := read(t, Options{}, files); len(lines) != 1 || !strings.Contains(lines[0], "recycled bottles") {
