@@ -352,3 +352,22 @@ A reviewer who wrote none of these read every change since 09016a56. The verdict
 | `experiments/replaced/replace_hides_a_public_source.py` | Replaces a tester's script, since such rows are now held back | Follows the product: a new row may wait for `publish`, if the import says so. The old rows must stay public, and the hidden one hidden. The former script was not read |
 
 The reviewer also compared each changed function of `store` and `witness` with its former text, for what a trace cannot show. The locks, their order, the paths of errors and the closing are the same.
+
+## The review of readings, saved copies and guards
+
+A reviewer who wrote none of it read bb0c2a6f, 1ba3cf64, 3525d867, 12dbc60a and 8565fd77. The verdicts rest on reading, but where a row says otherwise.
+
+| Change | Verdict |
+| --- | --- |
+| `TestARowThatAKilledWriterHasCutReplacesNoRecord` | Stricter. A cut row that once replaced its record must now be refused, and `--whole` loads it |
+| `TestKnownCachedFileThatConfirmsItsOwnGap` | Stricter. Its former case must now delete nothing, and it keeps the case with no header |
+| The `load` helpers of `sourcetest` and `hiddentest` answer a first import's question with `public` | As strict on leaks, since no answer is laxer. **They cannot notice a needless question.** Only `TestAFirstImportBesideHiddenRecordsMustSayWhoSeesIt` is written for that |
+| `experiments/replaced/answers_public` | As strict, for the same reason. It repeats only an import that was asked, which has loaded nothing. Run: hunches-2 in both forms, secrets-3 and their controls hold through it |
+| The model of `hiddentest` gives flags when asked, and publishes what its library holds back | As strict on leaks, and it now shows that `publish` releases no own value. **Looser** on one point: a row that the library holds back without need passes |
+| Three groups of cases get nodes of their own; `onOneNode` runs in sorted order | The same steps and assertions. They no longer meet each other's records, or in a random order |
+| `TestAHiddenPhotographIsNotPublishedUnderAnotherPath` | Stricter. The flag that once published the picture must be refused |
+| `TestAnUndoThatIsCutShortLosesNoSetting` | Stricter. It has no second run to mend the first |
+| `planted_test.go`, `.ci/sources.py` and `replace_hides_a_public_source.py` give `public` in their set-up | As strict. That was the default, and no assertion changed. `check_empty_foreign_table` only adds a check |
+| The planted fault "a hidden row leaves a node of 0.5.0" | It removes the same rule, and names the same test |
+
+The reviewer then fixed [connectors-2](bugs/unreadable-row-hid-nothing.md), whose script could no longer be set up. Its replacement, `refused_file_does_not_hide_its_row.py`, only gives each case a latitude of its own and `public` at first. Nobody else has checked it.

@@ -141,6 +141,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	if o.load.Bulk {
 		o.Scanning = func(size int64) func(int64) { return logScanning(errOut, size) }
 	}
+	if o.loads() && !o.load.DryRun {
+		o.Refused = func(im *datafile.File) error { return o.obey(ctx, im, out, errOut) }
+	}
 	im, err := o.open(ctx, path, errOut)
 	if err != nil {
 		return printableError{err}

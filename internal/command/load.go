@@ -118,6 +118,22 @@ func (o *loadFlags) restrict(ctx context.Context, out, errOut io.Writer) error {
 	return nil
 }
 
+// obey hides the records of those rows of a refused file that ask for it.
+func (o *loadFlags) obey(ctx context.Context, im *datafile.File, out, errOut io.Writer) error {
+	if err := o.node.connect(ctx, warnTo(errOut)); err != nil {
+		return err
+	}
+	hidden, err := o.load.Obey(ctx, im, &o.node.Uploader)
+	o.printHidden(out, hidden)
+	return err
+}
+
+func (o *loadFlags) printHidden(out io.Writer, hidden int) {
+	if hidden > 0 {
+		fmt.Fprintf(out, "%s %s, as asked by rows that are not loaded.\n", doneOrQueued("Hid", "hid", o.node.queued()), counted(hidden, "record"))
+	}
+}
+
 // greet lets a sync tell later whether the node has run all the while.
 func (o *loadFlags) greet(ctx context.Context, errOut io.Writer) error {
 	if !o.load.Sync || o.load.DryRun {
@@ -158,9 +174,7 @@ var errOthersRecords = errors.New("records of another source")
 
 // report prints what a load did, and returns an error if the archive does not now follow the file.
 func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
-	if r.Hidden > 0 {
-		fmt.Fprintf(out, "%s %s, as asked by rows that are not loaded.\n", doneOrQueued("Hid", "hid", o.node.queued()), counted(r.Hidden, "record"))
-	}
+	o.printHidden(out, r.Hidden)
 	if r.Refusal != nil {
 		return printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}
 	}

@@ -563,6 +563,8 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [0.5.0 dropped the hidden ids that a purge had kept](old-release-dropped-the-ids-of-a-purge.md)
 - [The takedown of a followed record was undone at the next read](takedown-of-a-followed-row-was-undone.md)
 - [A photograph in the bin of Windows was published again](recycled-photograph-was-published.md)
+- [A folder named `Recycler` passed for a bin](folder-named-recycler-passed-for-a-bin.md)
+- [A row that said `own` hid nothing if it, or its file, could not be read](unreadable-row-hid-nothing.md)
 - [A hidden photograph was published under another path](hidden-photograph-under-another-path.md)
 - [The log named a purged record](log-named-a-purged-record.md)
 - [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md)

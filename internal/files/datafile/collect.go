@@ -10,7 +10,6 @@ import (
 
 	"tidewater/internal/files/idtable"
 	"tidewater/internal/model/record"
-	"tidewater/internal/model/sources"
 )
 
 // ErrDuplicate is within the error of a row that repeats an id.
@@ -51,6 +50,8 @@ type Collector struct {
 	Roll    Roll
 	Summary Summary
 	First   []byte
+	// Unloaded has the wishes of its bad rows.
+	Unloaded Wishes
 
 	ids idtable.Table
 	// prefix begins every id.
@@ -129,6 +130,7 @@ func (c *Collector) take(b *Batch, r *Row, f *Feature) error {
 	c.count(r, f)
 	c.Roll.noteRow(r, f)
 	if f.Err != nil {
+		c.noteWishes(f)
 		return c.noteBad(r, f)
 	}
 	return nil
@@ -225,18 +227,4 @@ func (c *Collector) count(r *Row, f *Feature) {
 	if f.undated {
 		c.Summary.Undated++
 	}
-}
-
-// Wishes has the values that hide some rows, by id.
-type Wishes map[string]sources.Access
-
-// Add notes the wish of a row, unless it has no id or hides nothing.
-func (w *Wishes) Add(id string, wish sources.Access) {
-	if id == "" || len(id) > record.MaxIDSize || wish == (sources.Access{}) {
-		return
-	}
-	if *w == nil {
-		*w = Wishes{}
-	}
-	(*w)[id] = (*w)[id].Stricter(wish)
 }

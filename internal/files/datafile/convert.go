@@ -33,6 +33,8 @@ type Feature struct {
 	// Wish is the row's own values that hide it, and exported says that it was exported from the source that it is loaded into.
 	Wish     sources.Access
 	exported bool
+	// salvaged has, for a row that cannot be read, its wish by each id that it may have, less the prefix.
+	salvaged Wishes
 	// outsideBox is set if it is as a node has served it, but its bbox does not hold its geometry.
 	outsideBox bool
 	Err        error
@@ -64,11 +66,12 @@ type converter struct {
 
 func (c *converter) convert(r *Row) (f Feature) {
 	if f.Err = c.item.read(r, c.format); f.Err != nil {
+		f.salvaged = c.salvage(r)
 		return f
 	}
 	if hasAccess := c.item.settleAccess(c.LoadsInto); r.Cells == nil || c.layout.hasAccess {
 		if hasAccess {
-			f.Wish = sources.Wish(func(name string) string { return c.item.columns.get(name).text })
+			f.Wish = c.item.wish(true)
 		}
 		f.exported = c.LoadsInto != "" && c.item.columns.get(record.SourceProperty).text == c.LoadsInto
 	}
@@ -78,7 +81,7 @@ func (c *converter) convert(r *Row) (f Feature) {
 		c.item.restore(&f)
 		f.servedAs = f.ID
 		f.Collection, f.unplaced = c.item.members.get("collection").text, c.item.members.get("geometry").text == ""
-	} else if f.Err = c.readID(&f); f.Err == nil {
+	} else if f.Err = c.readID(&f); f.Err == nil && !c.isRefused {
 		if f.Err = c.faults[r.Line]; f.Err != nil {
 			return f
 		}
@@ -86,7 +89,7 @@ func (c *converter) convert(r *Row) (f Feature) {
 		c.item.resolveLinks(c.Fetched.PageAt(r.Line))
 		f.Err = cmp.Or(c.item.checkEmbargo(), c.writeRest(&f, r))
 	}
-	if f.Err != nil || c.surelyValid(r, &f) {
+	if f.Err != nil || c.isRefused || c.surelyValid(r, &f) {
 		return f
 	}
 	// A node refuses a whole batch for one bad record, so this one is checked by the node's own rules.

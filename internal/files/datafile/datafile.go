@@ -49,6 +49,8 @@ type File struct {
 	// look tells the present state of the file or folder at the path, and opened is its first. It is nil for a copy of anything else.
 	look   func() (state, error)
 	opened state
+	// isRefused is set if the layout could not be chosen.
+	isRefused bool
 	// namesColumns is set if any flag does.
 	namesColumns bool
 	// worksheet is set if the text is a sheet of a workbook.
@@ -101,6 +103,9 @@ func (im *File) take(ctx context.Context, file stored, size int64) (err error) {
 	}
 	if err == nil {
 		err = im.prepare(ctx)
+	}
+	if im.isRefused = err != nil; im.isRefused && im.format != nil && im.options.Refused != nil && cmp.Or(im.text.err(), ctx.Err()) == nil {
+		err = errors.Join(err, im.options.Refused(im))
 	}
 	if err = cmp.Or(im.text.err(), err); err != nil {
 		return errors.Join(err, im.Close())

@@ -246,6 +246,8 @@ func FuzzImport(f *testing.F) {
 		f.Add(text)
 	}
 	f.Add([]byte("id,collection,longitude,latitude,geometry,assets,datetime,a,properties.id\n1,b,1,2,,{},2020,[1],c\n"))
+	f.Add([]byte("id,date,tidewater:visibility\n1,2020,\n2,2020,a,own\n3,\"2020,own\nID,date,lat,lon\n4\n"))
+	f.Add([]byte(`{"id":1,"properties":{"a":Infinity,"tidewater:visibility":"own"}}`))
 	f.Add([]byte("year,doy,hour,min,lat_lon,tz\n03,60,8,5,\"1.5,2\",CST\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		r, ids := load(t, string(text), Options{Undated: "2020"}), map[string]bool{}

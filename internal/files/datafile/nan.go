@@ -51,6 +51,9 @@ func wordColumns(s *sample) map[string]bool {
 	return words
 }
 
+// isNullWord holds for what programs write in place of any missing value.
+func isNullWord(text string) bool { return isOneOf(strings.ToLower(text), `null nan \n`) }
+
 // dropNaN makes each missing number of a row a blank cell or a null. It comes after the row's id, whose hash has always counted them.
 func (c *converter) dropNaN() {
 	if c.layout.exported { // its text was stored as text
@@ -58,7 +61,7 @@ func (c *converter) dropNaN() {
 	}
 	isMissing := func(f field) bool {
 		return isNotANumber(f.text) && !c.layout.wordColumns[f.name] && f.name != c.layout.id &&
-			(!bearsOnAccess(f.name) || isOneOf(strings.ToLower(f.text), `null nan \n`)) // a formula that failed may have been meant to hide
+			(!bearsOnAccess(f.name) || isNullWord(f.text)) // a formula that failed may have been meant to hide
 	}
 	if !slices.ContainsFunc(c.item.columns, isMissing) {
 		return

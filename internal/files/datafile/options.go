@@ -46,6 +46,8 @@ type Options struct {
 	// Scanning, if not nil, is called at the start of each pass that looks through a file of some size and loads nothing.
 	// Its result is told of the bytes read so far.
 	Scanning func(size int64) func(bytes int64)
+	// Refused, if not nil, is shown a file that cannot be opened though its rows can be told apart. See AllWishes.
+	Refused func(*File) error
 }
 
 // noColumn is given for the id, a time of day, an end or tags, to say that no column holds it.

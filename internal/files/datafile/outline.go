@@ -14,8 +14,8 @@ type Outline struct {
 	IDNamed  bool
 	// IDPrefix and Sheet are those of the Options.
 	IDPrefix, Sheet string
-	// HasPosition and HasAccess say that some columns give a position, or say who may see their row.
-	HasPosition, HasAccess bool
+	// HasPosition says that some columns give one.
+	HasPosition bool
 	// MayHaveCollections is set unless no row has one.
 	MayHaveCollections bool
 }
@@ -27,7 +27,7 @@ func (im *File) outline(s *sample) Outline {
 	l := &im.layout
 	o := Outline{
 		IsSavedCopy: s.hasMember(savedMember), IDColumn: l.id, IDNamed: l.idNamed, IDPrefix: im.options.IDPrefix, Sheet: im.options.Sheet,
-		HasPosition: l.position.String() != "", HasAccess: l.hasAccess,
+		HasPosition: l.position.String() != "",
 	}
 	if t, isTable := im.format.(*table); isTable {
 		o.IsTable, o.Columns = true, t.names

@@ -38,6 +38,8 @@ type Row struct {
 	json           string
 	size           int
 	err            error
+	// header is the second one that a bad row lies under, if any, and lines are those of a row whose quotes are at fault.
+	header, lines []string
 	// envelope is set if this is no record, but the end of a collection of them.
 	envelope *envelope
 }

@@ -65,24 +65,26 @@ func (t *table) rows(text *bufio.Reader) iter.Seq[Row] {
 				return
 			}
 		}
-		var misplaced error // while rows lie under another header
+		var other []string // while rows lie under another header
 		for line := t.headerLine + 1; s.line(0) != ""; {
 			r, lines := s.next()
 			r.Line, r.LastLine = line, line+lines-1
-			line += lines
+			if line, r.header = line+lines, other; r.err != nil {
+				r.lines = slices.Clone(s.ahead[:lines])
+			}
 			s.ahead = s.ahead[lines:]
 			switch {
 			case r.err != nil:
 			case t.isHeader(r.Cells):
-				misplaced = nil
+				other = nil
 				continue
 			case filled(r.Cells) == 0 || t.isUnits(r.Cells):
 				continue
 			case t.isOtherHeader(r.Cells):
 				r.err = fmt.Errorf("it is a header unlike that on line %d; import it and its rows as a file of their own, or give the whole table one header", t.headerLine)
-				misplaced = errors.New("it lies under a second header, which names other columns")
-			case misplaced != nil:
-				r.err = misplaced
+				other, r.header = r.Cells, []string{} // it is no row, so no name fits its cells
+			case other != nil:
+				r.err = errors.New("it lies under a second header, which names other columns")
 			case !t.fits(r.Cells):
 				r.err = fmt.Errorf("the row has %d cells and the header has %d", len(r.Cells), len(t.header))
 			}

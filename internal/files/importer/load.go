@@ -196,7 +196,7 @@ func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report 
 	if err == nil && report.Refusal == nil {
 		report.Refusal, err = p.askForGuard(ctx)
 	}
-	if err == nil && report.Refusal != nil && !l.DryRun {
+	if err == nil && report.Refusal != nil && !p.isFirst && !l.DryRun {
 		report.Hidden, err = p.obeyAll(ctx)
 	}
 	// A dry run goes on to list what a large delete would take.
@@ -234,13 +234,7 @@ func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report 
 	if err := p.watchIDs(ctx, c); err != nil {
 		return report, err
 	}
-	c.Visit = func(r *datafile.Row, f *datafile.Feature) {
-		if p.order.note(r, f); f.Err != nil && !errors.Is(f.Err, datafile.ErrDuplicate) {
-			mu.Lock()
-			defer mu.Unlock()
-			p.unloaded.Add(f.ID, f.Wish)
-		}
-	}
+	c.Visit = p.order.note
 	var origins originNote
 	defer origins.close()
 	if !l.DryRun {
@@ -270,7 +264,7 @@ func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report 
 		return nil
 	})
 	if err == nil {
-		report.Hidden, err = p.obey(ctx)
+		report.Hidden, err = p.obey(ctx, c.Unloaded)
 	}
 	if report.Summary, report.First = c.Summary, c.First; err == nil && l.Sync {
 		if err = p.sync(ctx, &report); err == nil && p.overlapped {

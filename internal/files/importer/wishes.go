@@ -1,12 +1,13 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"tidewater/internal/client"
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -21,9 +22,12 @@ func surelyPast() record.Time {
 }
 
 // obey gives the wishes of the rows that were not loaded to their records, and returns how many of those it has changed.
-func (p *plan) obey(ctx context.Context) (hidden int, _ error) {
+func (p *plan) obey(ctx context.Context, more datafile.Wishes) (hidden int, _ error) {
 	if p.load.DryRun {
 		return 0, nil
+	}
+	for id, wish := range more {
+		p.unloaded.Add(id, wish)
 	}
 	alike, now := map[sources.Access][]string{}, surelyPast()
 	for id, wish := range p.unloaded {
@@ -44,16 +48,22 @@ func (p *plan) obey(ctx context.Context) (hidden int, _ error) {
 
 // obeyAll is obey for a file that is refused.
 func (p *plan) obeyAll(ctx context.Context) (hidden int, _ error) {
-	if p.held == 0 || p.IsTable && !p.HasAccess {
-		return 0, nil
-	}
-	c, err := p.read(ctx, func(_ *datafile.Row, f *datafile.Feature) {
-		if id := cmp.Or(p.renamed[f.ID], f.ID); p.stored.Has(id) {
-			p.unloaded.Add(id, f.Wish)
-		}
-	})
-	if err = cmp.Or(err, c.Close()); err != nil {
+	all, err := p.AllWishes(ctx, p.renamed, p.namesakes.mustYield)
+	if err != nil {
 		return 0, err
 	}
-	return p.obey(ctx)
+	if p.held > 0 {
+		maps.DeleteFunc(all, func(id string, _ sources.Access) bool { return !p.stored.Has(id) })
+	}
+	return p.obey(ctx, all)
+}
+
+// Obey is for datafile.Options.Refused. It returns how many of the source's records the file's rows have hidden.
+func (l Load) Obey(ctx context.Context, im *datafile.File, to *Uploader) (hidden int, _ error) {
+	if has, err := to.hasAny(ctx, client.Selection{Source: l.Source}); !has {
+		return 0, err
+	}
+	p := newPlan(im, to, &l)
+	defer p.close()
+	return p.obeyAll(ctx)
 }

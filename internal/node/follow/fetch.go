@@ -16,7 +16,7 @@ import (
 const leastOverdue, leastLimit, slack = 2 * time.Minute, time.Hour, 4
 
 // open fetches the whole source. The sums are those of PostgreSQL.
-func (r *reader) open(ctx context.Context) (im *datafile.File, sums *remote.Sums, err error) {
+func (r *reader) open(ctx context.Context, o datafile.Options) (im *datafile.File, sums *remote.Sums, err error) {
 	file, err := vfs.ScratchFileIn(r.dir)
 	if err != nil {
 		return nil, nil, err
@@ -34,7 +34,7 @@ func (r *reader) open(ctx context.Context) (im *datafile.File, sums *remote.Sums
 		return err
 	})
 	if err = cmp.Or(err, fetched.CheckSystem(r.AssumeWGS84)); err == nil {
-		im, err = datafile.OpenCopy(ctx, file, r.options())
+		im, err = datafile.OpenCopy(ctx, file, o)
 	}
 	if err != nil {
 		file.Close()

@@ -104,7 +104,13 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 	if err := l.Greet(ctx, to); err != nil {
 		return err
 	}
-	im, sums, err := r.open(ctx)
+	options := r.options()
+	options.Refused = func(im *datafile.File) error {
+		hidden, err := importer.Load{Source: r.Name}.Obey(ctx, im, to)
+		done.replaced += hidden
+		return err
+	}
+	im, sums, err := r.open(ctx, options)
 	if errors.Is(err, datafile.ErrEmpty) {
 		r.rows = new(idset.Set)
 		return r.checkEmpty(ctx, to)
@@ -114,7 +120,7 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 	defer im.Close()
 	r.bad = badRows{known: map[uint64]bool{}, labels: map[uint64]bool{}}
 	l.Again = func(ctx context.Context) (*datafile.File, error) {
-		again, sums, err := r.open(ctx)
+		again, sums, err := r.open(ctx, options)
 		if err == nil && sums != nil && sums.Empty != "" && !r.Whole {
 			return nil, errors.Join(fmt.Errorf("the foreign table %s is empty, as one seems while it is reloaded. If it is meant to be, add --whole", sums.Empty), again.Close())
 		}

@@ -1,9 +1,12 @@
-"""A row is changed to say `own`, and its file is refused while its columns are chosen. Its record stays public.
+"""Replaces connectors-2, whose cases share a node: once one hides its record, the next one's first import must say who may see it, and
+needs another place than that record's.
+A row is changed to say `own`, and its file is refused while its columns are chosen. Its record stays public.
 
     refused_file_does_not_hide_its_row.py [follow]
 
 With `follow`, the node follows the file by a command. In the control the file is refused later, as another table."""
-import sys
+import os, sys
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../bugs"))
 from lib import *
 
 FOLLOWS = sys.argv[1:] == ["follow"]
@@ -22,7 +25,7 @@ LATER = {"another table": table("date,colour,size", "13/04/2021,red,big")} if CO
 
 
 def save(path, text):
-    open(path + ".new", "w").write(text)
+    open(path + ".new", "w").write(text.replace(",37,", ",3%s," % path[-5]))  # by the number of its case
     os.rename(path + ".new", path)
 
 
@@ -36,13 +39,13 @@ def scene():
                 settings.write('\n[[source]]\nname = "case%d"\nid_prefix = "%d-"\nevery = "1s"\ncommand = ["cat", "%s"]\n' % (n, n, path))
     up([node])
     for n, (name, path) in enumerate(files.items()):
-        def sync():
-            return run("import", "--url", node.url, "--token", node.token, "--id-prefix", "%d-" % n, "--sync", path, check=False)
+        def sync(*flags):
+            return run("import", "--url", node.url, "--token", node.token, "--id-prefix", "%d-" % n, "--sync", *flags, path, check=False)
 
         def status():
             return node.get("%d-nest" % n)[0]
 
-        need(FOLLOWS or sync().returncode == 0, "the first import")
+        need(FOLLOWS or sync("--visibility", "public").returncode == 0, "the first import")
         need(until(lambda: status() == 200, 30), "the record is not public at first")
         save(path, LATER[name])
         if FOLLOWS:
