@@ -371,3 +371,21 @@ A reviewer who wrote none of it read bb0c2a6f, 1ba3cf64, 3525d867, 12dbc60a and 
 | The planted fault "a hidden row leaves a node of 0.5.0" | It removes the same rule, and names the same test |
 
 The reviewer then fixed [connectors-2](bugs/unreadable-row-hid-nothing.md), whose script could no longer be set up. Its replacement, `refused_file_does_not_hide_its_row.py`, only gives each case a latitude of its own and `public` at first. Nobody else has checked it.
+
+## Three witnesses, resumes, fates and the permits of counts
+
+A reviewer who wrote none of it read these, and ran the planted faults that a row names.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| d576a7f5 | `goOffInTurn` leaves three members, and not two | **Requires less,** since the last two no longer write, which the changelog says. Its checks after each stop are the same. No seed now sends all but two off in turn |
+| d576a7f5 | A floor of three in `evening_test.go`, `rules_test.go` and `witnesses-shrink-and-grow` | As strict, for the new rule. The sizes are still exact, and the lost write is still noticed |
+| d576a7f5 | `auditWitnesses` | New. It passes a set that only grows, however small, and a pledge that a process only found pending |
+| 727f5f5c | `TestARestartWithinOneBootResumes`, with two of five off | As strict for what is still promised. The cases that went were of a resume by one witness, which a new case forbids. It catches all seven faults of resumes and starts that were run. But "not after another process has claimed the key" passes with that rule switched off, and only the case of a revert with memory catches it |
+| 727f5f5c | `TestAProgramRestartsWhileTwoOfFiveAreOff`; `nemesis --night` from four nodes | **They require less:** among three, a restart now waits. The first keeps its assertions. The nemesis was not run |
+| 727f5f5c | The test of `vouch` keeps its note | Stricter: the node must wait though it could resume |
+| 05afb0a3 | The known outage after a fork has seven absent | As strict. Its former story must now be acknowledged |
+| bbde4e4a, dbe75906, 0d49b84b | The mirror's harness, `takeDataOf`, and the calls of `Held` | As strict. No input or assertion changed |
+| f54eb813 | The judge takes a fate of 409 across a new key | As strict. It took a 410 in just those cases, and both leave the write as one that may have happened. Any other 409 fails, with a test |
+| 727f5f5c, dbe75906, 0d49b84b, ba60bc7d | Eight faults were planted anew | Each was run, and is caught. Seven remove the same rule. "A resume takes either witness" became "A start takes one of two witnesses" |
+| 0d49b84b | "A remote client's search does not linger" was left as it was | It still applied, but no longer compiled, which `--check` cannot see. It is planted anew, and is caught. The other 134 in the files that had changed by then compile |
