@@ -389,3 +389,21 @@ A reviewer who wrote none of it read these, and ran the planted faults that a ro
 | f54eb813 | The judge takes a fate of 409 across a new key | As strict. It took a 410 in just those cases, and both leave the write as one that may have happened. Any other 409 fails, with a test |
 | 727f5f5c, dbe75906, 0d49b84b, ba60bc7d | Eight faults were planted anew | Each was run, and is caught. Seven remove the same rule. "A resume takes either witness" became "A start takes one of two witnesses" |
 | 0d49b84b | "A remote client's search does not linger" was left as it was | It still applied, but no longer compiled, which `--check` cannot see. It is planted anew, and is caught. The other 134 in the files that had changed by then compile |
+
+## After 0.6.0: restores, purges and merges
+
+A reviewer who wrote none of it read 238a0f51, ed382dc4, faccad01, 78b972b5 and eaa1e80d. The verdicts rest on reading.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| `disk-back-to-anything`, `disk-lost-after-quick-restarts`, `pledge-narrow-after-roster-changes` | A wiped node runs for 15 s before `accept-loss` | As strict for the new rule, by which that command gives up only what the node has reported. The expected output is the same |
+| `found-witness-just-started`, `witnessed-restored-and-lying` | The same | **Check less.** They are about a witness that has just lost everything, and it now has 15 s more to learn of its wards. The first case of the former, a plain restart, is as it was |
+| `unproven-copied-folder` | A longer message | As strict |
+| The nemesis | It repeats `accept-loss` once, if a node with a whole old folder asks | As strict on answers: the judge excuses no further write, since the node took none between. **Looser** on recovery: a node that asks twice without cause passes |
+| The fleet's runner | It starts an emptied node before `accept-loss` | Set-up only, and never run |
+| `forwardtest` | The record written after a restore must reach the shore | Follows the new rule, and is as exact |
+| `TestALateDeleteBreaksNoBackup` | Replaces the test of the known issue | As strict for a delete that fails and is carried out later, and adds a killed command. It no longer has a bucket that reports success before it deletes |
+| `log_test.go`, `rosters_test.go`, `restoredboat_test.go` | More routes, more commands, exit code 1 | Stricter |
+| Three planted faults | They follow the code | Each removes the same rule, or that of `accept-loss` its successor. All apply. The reviewer ran none |
+
+That reviewer then changed three, which nobody else has checked. `TestABackupGivesANewFolderItsPapers` wants the backup's mirror printed, and no longer set. The scripts of `recipes-2` and `recipes-3` now show [what is left](bugs/a-rebuilt-node-undid-revocations.md) of those bugs.
