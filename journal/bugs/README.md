@@ -893,10 +893,12 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [The simulation's operator outlived a loss of power](purge-command-outlived-its-machine.md)
 - [The simulation takes a refill that lost power for done](model-assumed-a-refill.md)
 - [The simulation's judge blamed four sound seeds](judge-blamed-four-sound-seeds.md)
+- [The simulation's judge blamed six sound seeds of the deep run](judge-blamed-six-deep-seeds.md)
 - [The judge excused every 429](judge-excused-every-429.md)
 - [The judge of linearizability left out whole records](judge-left-out-whole-records.md)
 - [The judge of linearizability gave up on calls that had waited for a paused node](judge-gave-up-on-calls-that-waited.md)
 - [Sound seeds of the simulation ran out of events](sound-seeds-ran-out-of-events.md)
+- [Newcomers polled every member for 20 s after a loss of power](newcomers-polled-everybody.md)
 - [Three faults that the tests of links let through](weakened-tests-of-links.md)
 - [Three fault tests failed in one run of CI, beside its other steps](late-beside-other-steps.md)
 - [A test of records in flight failed if its core stood still](test-of-flights-raced-the-queue-limit.md)
