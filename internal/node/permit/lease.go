@@ -67,7 +67,8 @@ type Lease struct {
 	renewedAt      int   // what from was at the last renewal
 	ends           []int // of hits[from:to] in the part that is being sent, if known
 	sent           int   // bytes on the connection since that part began
-	begun          bool
+	begun          bool  // it has been used
+	left           bool  // and a byte has left, which under TLS is later
 }
 
 // made is the last search whose result TellsOfRecords.
@@ -171,7 +172,7 @@ func (l *Lease) Advance(ends []int, after int) {
 
 // count notes that bytes have left.
 func (l *Lease) count(bytes int) {
-	l.sent += bytes
+	l.sent, l.left = l.sent+bytes, l.left || bytes > 0
 	for len(l.ends) > 0 && l.ends[0] < surelyLeft(l.sent) {
 		l.from, l.ends = l.from+1, l.ends[1:]
 	}
@@ -203,7 +204,9 @@ func (l *Lease) sendIfHeld(send func(due time.Time) int) bool {
 	l.sending.Lock()
 	defer l.sending.Unlock()
 	patience := min(ask.Linger, time.Until(l.asked.Add(heldOverRestart)))
-	if l.Expired() || l.to > l.held || l.begun && l.far != nil && patience < ask.Linger/2 {
+	// A renewal of hits gives them more time to arrive. That of a count may take as long as its search did, and so gain none.
+	hurried := l.left && l.made == nil && l.far != nil && patience < ask.Linger/2
+	if l.Expired() || l.to > l.held || hurried {
 		return false
 	}
 	l.begun = true
