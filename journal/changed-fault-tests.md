@@ -407,3 +407,18 @@ A reviewer who wrote none of it read 238a0f51, ed382dc4, faccad01, 78b972b5 and 
 | Three planted faults | They follow the code | Each removes the same rule, or that of `accept-loss` its successor. All apply. The reviewer ran none |
 
 That reviewer then changed three, which nobody else has checked. `TestABackupGivesANewFolderItsPapers` wants the backup's mirror printed, and no longer set. The scripts of `recipes-2` and `recipes-3` now show [what is left](bugs/a-rebuilt-node-undid-revocations.md) of those bugs.
+
+## After 0.6.0: the shorter checks, and the alarm
+
+A reviewer who wrote none of it read these changes, and ran neither `.ci/run` nor `.ci/deep/landing`.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| 9831f72f | `.ci/run` and `.ci/deep/landing` together | As strict. Every step is still in a lane and in the report. `landing` has the fixed seeds (500, for 100), the whole race step and the upgrade from 0.5.0. It lacked the sample files, and now has them |
+| 9831f72f | `.ci/run` alone | **Checks less,** by those three, and adds the upgrade from 0.6.0. Only `.ci/deep/run` calls `landing`, so somebody must run it for each change |
+| 9831f72f | `.ci/race --concurrent` | It goes by a pattern, so a package that is shared only by others' goroutines waits for `landing`. Without the flag the tests and limits are the same |
+| 9831f72f | `thousand` and `overload` run in spare time | As strict: the same seed and plants, on a virtual clock. `thousand` may now take 80 minutes for 30, so a hang is found later |
+| 9831f72f | `build-release.sh`, `deep/run`, `deep/releases` | As strict, with one more release. A failure of `landing` fails the deep run |
+| 938caafa | The index's oracle | Stricter: it also orders by the digits that a rank lacks |
+| 3d999948 | `TestKnownHangUpUnderTLS` became two passing cases | Stricter: it now requires the refusal and its coverage. It sets its own standby, so `TestAReplyLeavesWhateverItsHandlerWaitsFor` is what tests the routes |
+| b1ea4ba4 | Three tests make their scratch file by another call | As strict |

@@ -673,6 +673,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 ## Overload and lateness
 
 - [Any slow step made a reply late](nobody-owned-the-deadline.md)
+- [A long count was cut off](long-count-was-cut-off.md)
 - [A short stall of a large alliance refuses broad searches](a-burst-is-priced.md)
 - [Replies are late in an overload, and at a starved start](late-in-an-overload.md)
 - [A refused search was late while the log's disk stalled](a-refusal-waited-for-its-log-line.md)
