@@ -370,7 +370,7 @@ A reviewer who wrote none of it read bb0c2a6f, 1ba3cf64, 3525d867, 12dbc60a and 
 | `planted_test.go`, `.ci/sources.py` and `replace_hides_a_public_source.py` give `public` in their set-up | As strict. That was the default, and no assertion changed. `check_empty_foreign_table` only adds a check |
 | The planted fault "a hidden row leaves a node of 0.5.0" | It removes the same rule, and names the same test |
 
-The reviewer then fixed [connectors-2](bugs/unreadable-row-hid-nothing.md), whose script could no longer be set up. Its replacement, `refused_file_does_not_hide_its_row.py`, only gives each case a latitude of its own and `public` at first. Nobody else has checked it.
+The reviewer then fixed [connectors-2](bugs/unreadable-row-hid-nothing.md), whose script could no longer be set up. Its replacement, `refused_file_does_not_hide_its_row.py`, only gives each case a latitude of its own and `public` at first.
 
 ## Three witnesses, resumes, fates and the permits of counts
 
@@ -406,7 +406,7 @@ A reviewer who wrote none of it read 238a0f51, ed382dc4, faccad01, 78b972b5 and 
 | `log_test.go`, `rosters_test.go`, `restoredboat_test.go` | More routes, more commands, exit code 1 | Stricter |
 | Three planted faults | They follow the code | Each removes the same rule, or that of `accept-loss` its successor. All apply. The reviewer ran none |
 
-That reviewer then changed three, which nobody else has checked. `TestABackupGivesANewFolderItsPapers` wants the backup's mirror printed, and no longer set. The scripts of `recipes-2` and `recipes-3` now show [what is left](bugs/a-rebuilt-node-undid-revocations.md) of those bugs.
+That reviewer then changed three. Nobody else has checked the two scripts. `TestABackupGivesANewFolderItsPapers` wants the backup's mirror printed, and no longer set. The scripts of `recipes-2` and `recipes-3` now show [what is left](bugs/a-rebuilt-node-undid-revocations.md) of those bugs.
 
 ## After 0.6.0: the shorter checks, and the alarm
 
@@ -422,3 +422,26 @@ A reviewer who wrote none of it read these changes, and ran neither `.ci/run` no
 | 938caafa | The index's oracle | Stricter: it also orders by the digits that a rank lacks |
 | 3d999948 | `TestKnownHangUpUnderTLS` became two passing cases | Stricter: it now requires the refusal and its coverage. It sets its own standby, so `TestAReplyLeavesWhateverItsHandlerWaitsFor` is what tests the routes |
 | b1ea4ba4 | Three tests make their scratch file by another call | As strict |
+
+## After 0.6.0: the judge, and the reviewers' own changes
+
+A reviewer who wrote none of it read these, and ran each test and planted fault once. The six seeds of 0218d0da were not run again.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| 0218d0da | A copy of a disk keeps `uncopied` | Sound. It is set only if the process died in a refill, and lets the store be just what it was before. A node that answers without an acknowledged write still fails `auditCurrent` |
+| 0218d0da | `addUnsettled` skips a queued value that an acknowledged write replaced | Sound. It allows no new value, and forbids the revived one. If the clone lacks the later write, `auditCurrent` has judged that loss first, and that id then goes by the clone's disk |
+| 0218d0da | `lacksClosing` | Sound. It excuses only the asking for `accept-loss`, by a node that lacks no write, so it can hide no loss or wrong answer. It could pass a needless question: `bothWentBack` stays true for the rest of a run, and sequences are compared without their epochs |
+| aae76608 | `TestAPriceLimitsTheRequestsForStatisticsButNotBelowTheFew` | Stricter at 32 archives, where the old test required what broke a promise. At 48 it has the old limit and tolerance, but **does not compare** the mean length |
+| 78b972b5 | Two faults planted anew: 339608, and "A part-time planner may lag" | Each removes the same rule. Both are caught, by tests that pass without them |
+| 1695bb74 | `TestABackupGivesANewFolderItsPapers` | As strict, for the new rule. A bare folder must still get the mirror. One with settings must not, and must be told of it |
+| 5555382b | `refused_file_does_not_hide_its_row.py` | As strict. Only its set-up changed. It shows all three cases at 0.6.0, and now holds, as does its control |
+
+That reviewer replaced two scripts in `experiments/replaced`, which nobody else has checked. Both hold, and so do their controls.
+
+| Original | Replacement | Why |
+| --- | --- | --- |
+| shelves-13 | `shelves_refuse_a_restored_node.py` | A restored lone node waits for `vouch`. The script requires that question, and vouches once. The shelves still refuse the node at first, so the fault is reached |
+| triage-N3 | `crash_loop_then_lost_disk.py` | `accept-loss` gives up only what the node has reported, so the node starts first. One run of it must still do, 15 s after the loss as before |
+
+The original of leads-6 cannot be set up at 0.6.0 either. [Its replacement](check-of-the-first-fixes.md#scripts-that-were-replaced) holds at both.

@@ -12,6 +12,6 @@
 
 **Cost.** The entry of a change of tokens grows by 18 bytes for each revoked one, in a form that a mirror of 0.6.0 passes over. A node of 0.6.0 drops that list. A token that is named again works at the mirror only once the node has logged that. A removed mirror must be admitted again before it can refill a new folder.
 
-**Still open.** A node that is not paired logs no tokens (`recipes-2`). A mirror that was only dropped, or whose removal the folder's roster lacks, is still refilled (`recipes-3`). A snapshot of the whole folder does not count as new. By the code, a node that is restored from before the change may take the token for up to 100 ms after it has caught up.
+**Still open.** A node that is not paired logs no tokens (`recipes-2`). A mirror that was only dropped, or whose removal the folder's roster lacks, is still refilled (`recipes-3`). A snapshot of the whole folder does not count as new. Any reload before the node has caught up counts as a change of tokens, and skips the check (`recipes-2`, its second script). By the code, a node that is restored from before the change may take the token for up to 100 ms after it has caught up.
 
 **Tests.** `hiddentest.TestARebuiltNodeBringsNoRevokedTokenBack`, `hiddentest.TestARebuiltNodeDoesNotStartWithARemovedMirror` and `command.TestABackupGivesANewFolderItsPapers`.
