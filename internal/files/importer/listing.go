@@ -21,6 +21,16 @@ func (u *Uploader) Pages(ctx context.Context, s client.Selection, visit func(sou
 	}
 }
 
+// List visits every record of a selection.
+func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sources.Listed)) error {
+	return u.Pages(ctx, s, func(page sources.Listing) bool {
+		for _, held := range page.Records {
+			visit(held)
+		}
+		return true
+	})
+}
+
 // CountUpTo returns how many records a selection has, or some number over most.
 func (u *Uploader) CountUpTo(ctx context.Context, s client.Selection, most int) (n int, err error) {
 	s.IDsOnly, s.Whole = true, false

@@ -89,25 +89,6 @@ func (u *Uploader) importOnce(ctx context.Context, lines []byte, intent sources.
 	return u.Node.Import(ctx, u.Archive, lines, u.Access, intent)
 }
 
-// List visits every record of a selection.
-func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sources.Listed)) error {
-	for more := true; more; more = s.Cursor != "" {
-		var page sources.Listing
-		err := u.retry(ctx, true, func(ctx context.Context) (err error) {
-			page, err = u.Node.List(ctx, u.Archive, s)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		for _, held := range page.Records {
-			visit(held)
-		}
-		s.Cursor = page.Next
-	}
-	return nil
-}
-
 // hasAny reports whether a selection has any record.
 func (u *Uploader) hasAny(ctx context.Context, s client.Selection) (bool, error) {
 	return u.hasAnyBut(ctx, s, nil)

@@ -27,8 +27,8 @@ type Query struct {
 	Op Op
 	// Alike says of an Or that its kids mean the same, and so share a weight. It has no part in what matches.
 	Alike bool
-	// strict says that only a machine with this release's tokenizer may answer.
-	strict bool
+	// Strict says that only a machine with this release's tokenizer may answer.
+	Strict bool
 	Words  []string // of a Word, Phrase, Prefix, Tags or IDs
 	Region *geo.Region
 	Span   record.Span
