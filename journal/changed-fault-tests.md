@@ -437,7 +437,7 @@ A reviewer who wrote none of it read these, and ran each test and planted fault 
 | 1695bb74 | `TestABackupGivesANewFolderItsPapers` | As strict, for the new rule. A bare folder must still get the mirror. One with settings must not, and must be told of it |
 | 5555382b | `refused_file_does_not_hide_its_row.py` | As strict. Only its set-up changed. It shows all three cases at 0.6.0, and now holds, as does its control |
 
-That reviewer replaced two scripts in `experiments/replaced`, which nobody else has checked. Both hold, and so do their controls.
+That reviewer replaced two scripts in `experiments/replaced`. Both hold, and so do their controls. Another person compared them with the originals: only the operator's steps differ, and no verdict.
 
 | Original | Replacement | Why |
 | --- | --- | --- |

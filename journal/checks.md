@@ -1,8 +1,31 @@
 # Checks side by side, and tests of whole nodes
 
-**Status: current** down to "Earlier runs", which is a record.
+**Status: current** down to "Before the checks of a landing", from which on it is a record.
 
 ## On 8 cores
+
+The run took 63 minutes, and each batch of fixes needs it twice. The aim was 40, with no check dropped. **It now takes 45,** by one run of 771b8c57 whose second half shared the machine with other work.
+
+| Phase | s | CPU, s |
+| --- | --: | --: |
+| Build, with a warm cache | 38 | 170 |
+| Seven steps that judge lateness, in turn | 938 | 745 and some nodes |
+| Stress | 223 | 535 |
+| Real clients, the packages and `test`, on four cores | 1,320 | 2,330 |
+| Beside them, `race` and the linters, on the other four | 1,228 | 3,170 |
+| In their idle time: `thousand`, `overload` and the seeds that once failed | 1,456 | 2,660 |
+
+| Change | Gain |
+| --- | --- |
+| `race` leaves out packages that start no goroutine, but for their files of tests that do | 2,900 s of CPU, for 10,200 on an earlier day |
+| The 100 fixed seeds leave, since all 500 must pass anyway | 1,400 s of CPU, for 4,100 |
+| The last two phases are one, and the large simulations take the time in which real clients wait | About ten minutes, by arithmetic |
+
+What left is in `.ci/deep/landing`, with the upgrade from 0.5.0, whose place the one from 0.6.0 has taken. That script must pass on 32 cores before each landing. Nothing enforces that, so `.ci/run` alone checks less than it did.
+
+**What stands in the way.** Twenty minutes are steps during which the other cores must stay idle, and 8,200 s of CPU are 17 more. Two timed steps at a time would save seven, but [made a reply late](#before-the-checks-of-a-landing) before there was [an alarm](alarm.md), and was not tried again.
+
+## Before the checks of a landing
 
 The checks must now pass on 8 cores and 32 GiB in 90 minutes. Below 16 cores every step ran in turn, which we put at 75 minutes, and a busy host can add 60%. The aim was 45.
 
