@@ -445,3 +445,16 @@ That reviewer replaced two scripts in `experiments/replaced`. Both hold, and so 
 | triage-N3 | `crash_loop_then_lost_disk.py` | `accept-loss` gives up only what the node has reported, so the node starts first. One run of it must still do, 15 s after the loss as before |
 
 The original of leads-6 cannot be set up at 0.6.0 either. [Its replacement](check-of-the-first-fixes.md#scripts-that-were-replaced) holds at both.
+
+## After 0.6.0: hedges, weights and handshake gates
+
+A reviewer who wrote none of it read a18d15d3, aae76608, fab6ee27 and 0febcfe4. The verdicts rest on reading.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| `TestAPriceLimitsTheRequestsForStatistics` | Replaced by `…ButNotBelowTheFew` | Stricter at 32 archives, where weights must now be exact. At 48 it still requires the limit, and rarities within rounding. **Checks less** in one point: where the limit applies, the mean length is no longer compared |
+| The scans of the planner and the shelver | They compare `Rest` | Stricter |
+| The shelver's rig | Slow and failing reads, and more kinds of value | As strict: all are off unless a test sets them |
+| `TestHedgesAndFailuresCountEachSegmentOnce`, itself new | 40 rounds for 60, and one comparison in each for two | Fewer random queries, but each round now checks an exact count, and has more failures |
+| The harness of `peer`, and `links_test.go` | They count a gate's waiters too, and require the token | Stricter |
+| `edge-2`, `edge-4` | Removed with their known issues | As `bugs/README.md` says. No script now starves a whole start; `experiments/crowd/restarts.py` is run by hand |

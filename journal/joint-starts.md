@@ -46,3 +46,18 @@ A hundred were killed, and started again after 45 s, under 50 writes and 50 sear
 | The next 30 s | All 1,481 | All 1,480 |
 
 All were ready after 12 s. Writes were 97.9% at first, for a target of 99%, and 98.6% during the absence. As the absence had spoiled every search, this run cannot show whether a return spoils others. An earlier run, after the 800 searches a second, ran out of memory at the return.
+
+## What the gates cost a throttled node
+
+A reviewer ran a node for 20 ms at a time, with stands of 80 or 130 ms (`bugs/gate_of_a_throttled_node.py`). Each row has three restarts.
+
+| Seconds until linked | 0.6.0 | With these gates |
+| --- | --: | --: |
+| It restarts while 12 of 15 others are paused | 0.2 to 0.3 | 0.3 to 2.7 |
+| The same, with 40 of 43 | 0.2 | 2.1 to 3.8 |
+| A member behind NAT restarts, under 150 idle connections a second | Not run | 5.6 to 7.5 |
+| The same, with 400 | 0.1 | **Not within 20** |
+
+Without the stands, the first and last rows took 0.1 s. So did the last for a member with an address, in two restarts of three, since the node can dial it.
+
+A place lasts 50 naps, which is then about a second, so the acceptor passes about 128 idle connections a second. Its backlog grows to `staleAfter`, and members' connections are dropped with the rest. This is open. An untried cure is to take a place only once a connection's first bytes have come.
